@@ -6,12 +6,12 @@
 
 **Cause.** A worker has another `__main__`, and a class that the function does not name was not stored.
 
-**Fix.** Submission searches the function's `files` for pickle's references to `__main__`, and stores those classes and functions. They
-form `__main__` during each call. A function without such a file is stored as before.
+**Failed attempt.** Submission searched the bytes of the function's `files` for pickle's references to `__main__`, and stored those classes
+and functions, which formed `__main__` during each call. A tester of the fixes (a model) showed that the dictionary key `"train"` in a
+cloudpickle file stored an unused `train()`. Its global connection refused the job, and its global start time changed the digest, so a
+rerun appended again. Bytes alone do not show which module a name belongs to, because pickle memoizes strings. The search was removed.
 
 **Rejected.** Storing every class of the program would refuse an unused unpicklable one, and change the job's identity with each edit.
 
-**Still open.** A compressed pickle, one outside `files`, and a class of a local module that workers cannot import
-(`tests/known_issues/test_function_arguments.py`).
-
-**Cost.** Submission reads each file once more. Not measured. **Test.** `tests/api/test_pickled_definitions.py`.
+**Still open.** `tests/known_issues/test_saved_models.py` and `test_function_arguments.py` have the expected failures.
+`tests/api/test_pickle_files.py` tests the regression.

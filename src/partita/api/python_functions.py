@@ -15,9 +15,8 @@ import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.api.catalog import translate_duckdb_errors
-from partita.api.pickled_definitions import find_pickled_definitions
 from partita.api.result_types import has_type
-from partita.duckdb_adapter.function_calls import call_in_decimal_context, call_with_main_definitions
+from partita.duckdb_adapter.function_calls import call_in_decimal_context
 from partita.duckdb_adapter.functions import PYTHON_VERSION
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UsageError
@@ -75,8 +74,9 @@ def build_sql_function(
     if isinstance(parameter_types, str) or not parameter_types:
         raise UsageError(f"function {name} needs a list of at least one parameter type, such as ['VARCHAR']")
     return_type = return_type or _get_annotated_type(function, "return")
-    function = _bind_main_definitions(_bind_decimal_context(function), file_paths)
-    return _build_function(name, kind, tuple(parameter_types), return_type, function, file_paths, options)
+    return _build_function(
+        name, kind, tuple(parameter_types), return_type, _bind_decimal_context(function), file_paths, options
+    )
 
 
 def build_batch_function(
@@ -101,19 +101,15 @@ def build_batch_function(
             relation = connection.from_arrow(schema.empty_table())
         output_columns = list(map(Column, relation.columns, map(str, relation.types)))
     parameter_type, return_type = _format_row_type(columns), f"{_format_row_type(output_columns)}[]"
-    function = _bind_main_definitions(_bind_decimal_context(function), file_paths)
-    return _build_function(name, "batch", (parameter_type,), return_type, (function, schema), file_paths, options)
+    return _build_function(
+        name, "batch", (parameter_type,), return_type, (_bind_decimal_context(function), schema), file_paths, options
+    )
 
 
 def _bind_decimal_context(function: Callable[..., Any]) -> Callable[..., Any]:
     (context := decimal.getcontext().copy()).clear_flags()
     is_default = repr(context) == repr(_DEFAULT_DECIMAL_CONTEXT)
     return function if is_default else functools.partial(call_in_decimal_context, context, function)
-
-
-def _bind_main_definitions(function: Callable[..., Any], file_paths: Sequence[Path]) -> Callable[..., Any]:
-    definitions = find_pickled_definitions(file_paths)
-    return functools.partial(call_with_main_definitions, definitions, function) if definitions else function
 
 
 def _build_function(

@@ -115,17 +115,6 @@ def call_in_decimal_context(context: decimal.Context, function: Callable[..., An
         decimal.setcontext(previous_context)
 
 
-def call_with_main_definitions(definitions: dict[str, object], function: Callable[..., Any], *arguments: Any) -> Any:
-    """Stored function code refers to this by name. During the call, pickle finds definitions in __main__."""
-    previous_module, module = sys.modules["__main__"], types.ModuleType("__main__")
-    vars(module).update(definitions)
-    try:
-        sys.modules["__main__"] = module
-        return function(*arguments)
-    finally:
-        sys.modules["__main__"] = previous_module
-
-
 def register_files(function: PythonFunction, file_paths: dict[str, str]) -> None:
     for file in function.files:
         _file_hashes[file.name].add(file.content_hash)
