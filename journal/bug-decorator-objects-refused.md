@@ -14,3 +14,7 @@ validators, and stores a `curry` by value. Run by hand with cachetools 8.0.6, py
 
 **Cost.** Not measured. **Test.** `tests/api/test_decorator_objects.py`, which replaces an expected failure whose imitations were
 classes of the program.
+
+**Narrowed.** The first fix stored every `curry` by value, also that of an installed function. A tester of the fixes (a model) showed that
+its module's lock then refused the job, and that its module's start time changed the digest, so a rerun appended again. Only the `curry` of
+a stored module's function is now stored by value. Test: `test_curried_function_of_an_installed_module_is_imported`.

@@ -23,9 +23,9 @@ class Wrapper:
 CURRY_MODULE = """
 import pkgutil
 class curry:
-    def __init__(self, function): self.function = function
+    def __init__(self, function): self.function, self.__module__ = function, function.__module__
     def __call__(self): return self.function()
-    def __reduce__(self): return pkgutil.resolve_name, ("__main__:call",)
+    def __reduce__(self): return pkgutil.resolve_name, (f"{self.__module__}:call",)
 """
 VALIDATION_MODULE = """
 class ValidateCallWrapper:
@@ -62,3 +62,12 @@ def test_decorator_with_a_held_lock_is_refused(tmp_path, capfd):
     with pytest.raises(subprocess.CalledProcessError):
         store_decorated_function(tmp_path, "locking", LOCKING_MODULE, "wrap_in_closure(lambda: 5, HELD_LOCK)")
     assert "cannot be sent to workers: cannot pickle '_thread.lock'" in capfd.readouterr().err
+
+
+def test_curried_function_of_an_installed_module_is_imported(tmp_path):
+    source = "import threading, toolz.functoolz\nLOCK = threading.Lock()\n"
+    source += "@toolz.functoolz.curry\ndef call(): return LOCK and 5"
+    modules = {"site-packages/toolz/functoolz.py": CURRY_MODULE, "site-packages/library.py": source}
+    definitions = "sys.path.insert(0, 'site-packages')\nfrom library import call"
+    code = store_function(tmp_path, modules, definitions, "lambda: call()")
+    assert call_twice(code, tmp_path / "site-packages") == "[5, 5]"

@@ -142,7 +142,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Whether the builtin is among the values. The digests reduce it again, and must not include the seed."""
         self._has_hash_methods = False
         self.installed_objects = InstalledObjects(_is_stored_module)
-        self._decorator_objects = DecoratorObjects()
+        self._decorator_objects = DecoratorObjects(_is_stored_module)
         self._state_queue: Any = _DeferredCall(StateQueue, ())
         self._probe = _VariableProbe(local_modules) if omits_unpicklable else None
         self._pickle_errors: dict[tuple[str, str], str] = {}

@@ -1,7 +1,7 @@
 """Pickles the objects of installed decorators that pickle would reject, or look up in a module that workers lack."""
 
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from types import FunctionType
 from typing import Any
@@ -12,7 +12,8 @@ _VALIDATOR_INPUTS = {"ns_resolver", "config_wrapper"}
 
 
 class DecoratorObjects:
-    def __init__(self) -> None:
+    def __init__(self, is_stored_module: Callable[[str], bool]) -> None:
+        self._is_stored_module = is_stored_module
         self._lock_ids: set[int] = set()
 
     def record_closure_locks(self, wrapper: FunctionType) -> None:
@@ -33,7 +34,8 @@ class DecoratorObjects:
         if id(item) in self._lock_ids:
             return _LOCK_FACTORIES[cls], ()
         match cls.__module__, cls.__name__:
-            case "toolz.functoolz", "curry":  # _sigspec is a cache that a call fills.
+            case "toolz.functoolz", "curry" if self._is_stored_module(item.__module__):
+                # _sigspec is a cache that a call fills.
                 return object.__new__, (cls,), vars(item) | {"_sigspec": None, "_has_unknown_args": None}
             case "pydantic._internal._validate_call", "ValidateCallWrapper" if getattr(
                 item, "__pydantic_complete__", False
