@@ -15,7 +15,8 @@ which has the types of a row.
 
 **Second fix.** Under `all_varchar`, the check detects the types itself. The job also fails if line `skip` has the stated column names
 and the reader's header does not, including under `auto_detect = false`. A tester of the CSV fixes (a model) found that this refused
-a header followed by a line of units, so the detected types must now also show that rows are skipped.
+a header followed by a line of units, so the detected types must now also show that rows are skipped. A later tester (a model)
+found that a table of only text then lost rows again. Such a table is refused, even with a line of units.
 
 **Open, not attempted.** The author noticed two more first lines that become the header. `sep=,` does under `ignore_errors` with
 `strict_mode = false`, which drops all columns but two. Under `auto_detect = false`, an unstated comment does, or a blank line after a stated one.

@@ -30,7 +30,8 @@ Files that a partition or `filename` filter excludes, and columns that are only 
 
 **Faults of that fix**, found by a tester of the CSV fixes (a model). Under `ignore_errors`, one month-first value among a file's ambiguous dates
 failed the job, although 19 other files proved the day-first guess. Such rows are now dropped if another file proves the reader's format, and
-that format parses most dates of this file. Parsing with six formats also overflowed `strptime`'s cache of five. With three formats for each text
+that format parses all but one or 5% of this file's dates. A later tester (a model) showed that a mere majority lets a whole
+month-first file of January 1 to 23 pass. Parsing with six formats also overflowed `strptime`'s cache of five. With three formats for each text
 and a cache of results, 20 files of 17,000 distinct dates take 9.3 s, and 4.3 s with `dateformat` (one run, busy machine).
 
 **Open.** A month-first file of mostly ambiguous dates, beside files that prove day-first, looks like one with stray values. Under `ignore_errors`

@@ -31,3 +31,6 @@ local variant in `test_changed_retries.py` requires the refusal too. 56 loops of
 processes, through the command and the Python API. Only the 8 that appended a growing directory without a filter were refused.
 
 Its regressions and gaps are in `bug-overlapping-append-regressions.md`.
+
+**Open.** A tester of the later fixes (a model) found that any Python call below a join or an `unnest` disables the check, even if it
+only computes an output column. Following the columns that the condition reads was not tried.

@@ -34,6 +34,7 @@ def test_retry_over_a_copy_of_its_input_is_applied_once(cluster, session, path):
         "FROM {new} WHERE id < year(current_date)",
         "FROM {new} QUALIFY row_number() OVER (PARTITION BY id % 2 ORDER BY id DESC) = 1",
         "FROM {new} WHERE is_positive(id)",
+        "FROM (SELECT id, is_positive(id) AS flag FROM {new}) LEFT JOIN (SELECT 1 AS id) USING (id)",
     ],
 )
 def test_retry_that_could_select_other_rows_is_applied_once_after_a_monitor_has_waited(cluster, path, query):

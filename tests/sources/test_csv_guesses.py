@@ -315,3 +315,9 @@ def test_lenient_sniffer_takes_an_apostrophe_for_the_escape():
 def test_lenient_reader_keeps_doubled_quotes(options):
     write_files("csv", "id,text\n" + '1,"say ""hi"" b"\n' * 3000)
     assert run_query(f"FROM read_csv('0.csv', strict_mode = false{options})") == [(1, 'say "hi" b')] * 3000
+
+
+def test_stated_skip_passes_the_stated_header_of_a_text_table():
+    write_files("csv", "# a\n# b\nurl,kind\n" + "a,b\n" * 40)
+    options = "comment = '#', skip = 2, header = true, columns = {url: 'TEXT', kind: 'TEXT'}"
+    check_bad_file(f"FROM read_csv('0.csv', {options})", "skip = 0")

@@ -154,3 +154,9 @@ def test_file_that_would_lose_most_dates_fails_although_another_proves_the_forma
     write_dates(["13/01/2024"], [f"01/{day:02}/2024" for day in range(1, 32)])
     with pytest.raises(DateFormatError, match=r"1\.csv"):
         run_query(f"SELECT day FROM {LENIENT_CSV[:-1]}, files_to_sniff = 1)")
+
+
+def test_file_with_many_contradicting_dates_fails_although_most_are_ambiguous():
+    write_dates(["13/01/2024"], [f"01/{day:02}/2024" for day in range(1, 24)])
+    with pytest.raises(DateFormatError, match=r"1\.csv"):
+        run_query(f"SELECT day FROM {LENIENT_CSV[:-1]}, files_to_sniff = 1)")

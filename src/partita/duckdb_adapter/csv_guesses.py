@@ -87,7 +87,9 @@ def check_skipped_header(file: CsvFile, dialect: Dialect) -> None:
         options = {name: value for name, value in file.options.items() if name not in ("auto_detect", "columns")}
         detected_file = CsvFile(file.connection, file.path, options)
         with suppress(*CONTENT_ERRORS):  # Only detected types distinguish a row from a second header line.
-            if _skips_typed_rows(detected_file, detected_file.sniff_dialect(), title_texts):
+            detected = detected_file.sniff_dialect()
+            has_only_text = set(detected.column_types.values()) == {"VARCHAR"}
+            if has_only_text or _skips_typed_rows(detected_file, detected, title_texts):
                 raise _build_skip_error(dialect, len(title_texts))
 
 

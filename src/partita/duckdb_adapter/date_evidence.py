@@ -19,6 +19,7 @@ from partita.model.date_formats import DateEvidence
 
 _DATE_PATTERN = r"^\s*(\d{1,4}[-/. ]\d\d?[-/. ]\d{1,4})"
 _AMBIGUOUS_DATE_PATTERN = r'(^|")\s*\d\d?[-/. ]\d\d?[-/. ]\d'
+_DATES_PER_STRAY_VALUE = 20
 _FORMAT_TEMPLATES = ("%m-%d-%Y", "%m-%d-%y", "%d-%m-%Y", "%d-%m-%y", "%Y-%m-%d", "%y-%m-%d")
 """DuckDB's candidates. Its CSV sniffer replaces the hyphen with the separator of the text."""
 
@@ -73,7 +74,8 @@ class DateReaders:
             return None
         lossy_formats = [name for name in parsed_counts if name not in formats and actual <= expected[name]]
         applied_formats = tuple(filter(is_applied, formats)) if actual.total() and not lossy_formats else ()
-        partial_formats = tuple(sorted(name for name in lossy_formats if 2 * parsed_counts[name] > max_count))
+        min_count = max(max_count - max(max_count // _DATES_PER_STRAY_VALUE, 1), 2)
+        partial_formats = tuple(sorted(name for name in lossy_formats if parsed_counts[name] >= min_count))
         field_name = field.column_name + field.json_path[1:].replace('"', "")
         return DateEvidence(self.path, field_name, field.option_name, formats, applied_formats, partial_formats)
 

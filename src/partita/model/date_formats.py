@@ -18,7 +18,7 @@ class DateEvidence(Record, frozen=True):
     applied_formats: tuple[str, ...]
     """Those of fitting_formats that agree with the values of the job's reader."""
     partial_formats: tuple[str, ...] = ()
-    """The other formats that agree with those values and parse most texts. The reader drops the remaining rows."""
+    """The other formats that agree with those values and parse all texts but one or 5%, whose rows are dropped."""
 
 
 def deduplicate_evidence(evidence: Iterable[DateEvidence]) -> tuple[DateEvidence, ...]:
