@@ -27,3 +27,7 @@ overwrite. No fix was tried (`tests/known_issues/test_input_listings.py`).
 
 **Tests.** `tests/sources/test_omitted_files.py`: `test_glob_reads_an_output_that_is_named_like_a_file_once` and
 `test_ambiguous_match_of_an_output_is_refused`, and the four after it.
+
+**Known issue.** A tester of this fix (a model) found that the comparison of names misses an output that was read
+through a link of another name and rewritten since, so a glob doubles its rows
+(`tests/known_issues/test_derived_outputs.py`). No fix was tried. This fix stays, because the old bug was worse.

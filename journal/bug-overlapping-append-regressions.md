@@ -17,3 +17,7 @@ An append of 0.5.0 recorded no input in its manifest, so the next one has nothin
 **Limits** (from the code). An update's manifest may list no input, so it still needs one `--job-id` after such a `resume` and `gc`.
 
 **Cost.** Not measured. **Tests.** `tests/delta/test_repeated_rows.py` and `test_resumed_writes.py`.
+
+**Known issue.** A tester of this fix (a model) found that a nightly `UNION ALL` is refused if a filter excludes all
+rows of an unchanged branch (`tests/known_issues/test_filtered_unions.py`). No fix was tried. This fix stays, because
+the old bug was worse.

@@ -15,3 +15,7 @@ simultaneous publications, the final manifests lacked 32 jobs before the fix, 13
 the backup directory that the message names.
 
 **Test.** `tests/storage/test_changes_during_replacement.py`.
+
+**Known issue.** A tester of this fix (a model) found that the path stays absent while full storage blocks that staging,
+and that a job that commits while the path is absent records no earlier jobs, so their retries may write again
+(`tests/known_issues/test_concurrent_overwrites.py`). No fix was tried. This fix stays, because the old bug was worse.

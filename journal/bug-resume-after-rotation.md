@@ -18,3 +18,7 @@ a new run records inode numbers. That retry now starts a new run. `partita resum
 `test_replaced_inodes.py` no longer expects `resume` to accept those two cases. `resume` reads all statuses three times. Not timed.
 
 **Tests.** `test_resume_refuses_*` and `test_retry_of_an_interrupted_local_run_reads_equal_copies` in `tests/state/test_replaced_inodes.py`.
+
+**Known issue.** A tester of this fix (a model) found that every retry of a killed named job is refused after equal
+copies have replaced its sampled CSV files (`tests/known_issues/test_copied_csv_inputs.py`). No fix was tried. This fix
+stays, because the old bug was worse.
