@@ -9,7 +9,6 @@
 **Fix.** Another thread gets the files of all the job's functions. A name that is in the directories of several is refused, even
 with equal content, because a model may open the files beside it.
 
-**Open.** A pickle among the files cannot name a class of the program (`tests/known_issues/test_function_arguments.py`). Each function
-has its own copy of a module, so `sys.modules` cannot hold it, and a class that only the pickle names is not stored. No fix was tried.
+**Related.** A pickle among the files could not name a class of the program. See [the later fix and its limits](bug-saved-model-not-loaded.md).
 
 **Cost.** Not measured. **Test.** `test_thread_of_a_function_reads_its_file_unless_the_name_is_ambiguous`.

@@ -10,9 +10,8 @@ function succeeded and wrote nothing.
 **Fix.** The manifest cannot tell a retry from a new write, so the request is refused with both choices.
 
 **Failed attempt.** A cluster that has the job's records compares everything but the code. Comparing the pickles there
-does not help: one lambda had 480 bytes in 0.5.0 and has 633 now. That case is open
-(`tests/known_issues/test_unrecognized_retries.py`).
+does not help: one lambda had 480 bytes in 0.5.0 and has 633 now. [A later fix](bug-overlapping-retries.md) refuses the id there too.
 
-**Cost.** The unchanged retry of such a job exits with 2, unless it goes to the cluster that ran it.
+**Cost.** The unchanged retry of such a job exits with 2.
 
 **Test.** `test_changed_function_is_not_reported_as_the_overwrite_of_release_0_5` in `tests/delta/test_changed_retries.py`.

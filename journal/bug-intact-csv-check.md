@@ -15,7 +15,7 @@ with a file of only a byte order mark now work too. The fix for `null_padding` w
 [lost rows and was reverted](bug-multiline-csv.md).
 
 **Attempts.** The check was not the only cause: the scan failed on `types` as well. A union with more `names` than a
-file has columns still fails, because DuckDB refuses `schema` beside `union_by_name`; the file is no longer skipped. A
+file has columns failed until [a later fix](bug-union-surplus-names.md), because DuckDB refuses `schema` beside `union_by_name`. A
 lead about files with only a header did not repeat: 64 listings with such files, empty files and byte order marks
 matched DuckDB or failed as it does.
 

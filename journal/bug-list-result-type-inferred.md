@@ -20,5 +20,5 @@ changed cannot be detected.
 
 **Gaps.** A tester of the fixes (a model) lost the time of day in a row that was a NumPy object array, and the nanoseconds of a
 `pandas.Timedelta`. Such a row is now built like a list, and nanoseconds in an `INTERVAL` result fail the job
-(`test_nanoseconds_of_an_interval_fail_the_job`). The cost was not measured. A `map_batches` result that has the declared schema is not
-checked, so DuckDB still truncates a declared `duration("ns")`. No fix was attempted (`tests/known_issues/test_function_arguments.py`).
+(`test_nanoseconds_of_an_interval_fail_the_job`). The cost was not measured. A `map_batches` result that has the declared schema was not
+checked, so DuckDB truncated a declared `duration("ns")`, until [a later fix](bug-map-batches-changes-values.md).

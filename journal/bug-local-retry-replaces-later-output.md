@@ -12,8 +12,8 @@ copied the ids at planning, but a queued job would then lack those of the commit
 
 A request with Python functions is refused for such an id even if its digest differs, as it may for a true retry.
 
-**Suspected item.** A local run publishes an interrupted run's decided commit before it plans, which may replace what a
-cluster has committed since. That is unchanged: the commit was decided and its outcome unknown, as for a late driver.
+**Suspected item.** A local run publishes an interrupted run's decided commit before it plans, which could replace what a
+cluster had committed since. That was [reproduced and fixed later](bug-interrupted-local-publication.md).
 
 **Cost.** A manifest grows by one entry for each overwrite of its path.
 

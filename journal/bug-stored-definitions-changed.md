@@ -25,5 +25,5 @@
 | A `cachetools.cached` helper was not found | Its `__reduce__` returns its name. Such a wrapper in a stored module is now stored by value. |
 | `msgspec.Meta` and enumerations that inherit `date` failed | They are now created from their arguments. |
 
-Decorators that hold a lock or a module's namespace, or import the function by name, still fail. Each would need code for its
-library, which was not attempted (`tests/known_issues/test_function_arguments.py`).
+Decorators that hold a lock or a module's namespace, or import the function by name, failed until
+[a later fix](bug-decorator-objects-refused.md).

@@ -7,7 +7,7 @@ lost write was reported as committed. The listing must now contain a probe file 
 
 **Renamed table.** A job failed although a renamed table had its version, once the entry had expired. The driver now
 searches nearby paths whatever the link count is, and the simulator's exemption for this case is gone. 3,000 table schedules
-passed without it. A move to another file system still cannot be told from a deletion.
+passed without it. A move to another file system cannot be told from a deletion, and now gives [an unknown outcome](bug-unknown-outcome.md).
 
 **Retention.** A driver that paused before its link and died after it left an old modification time, so vacuum removed the
 previous version early. A pending file now makes the version count as new. The change time was rejected, because a snapshot
@@ -18,4 +18,4 @@ by hard links resets it.
 
 **Cost.** About ten more metadata calls for each version.
 
-**Test.** `tests/delta/test_commit_evidence.py`; the open case is in `tests/known_issues/test_storage_readers.py`.
+**Test.** `tests/delta/test_commit_evidence.py`.

@@ -15,8 +15,8 @@ removed, or after the restore of a backup that was no snapshot. A job whose tabl
 **Failed attempts.** A renamed output first gave `unknown`; the driver now searches nearby paths, as for a table.
 A probe file in the output's parent was to reveal cached listings; the simulator showed that a late driver can
 create it where another output belongs. The driver now waits 32 s on a network mount. The loser of a table version, whose directory is removed,
-first got `unknown` too. It fails if the path's log has the version, which is wrong only if the table moved to another file system and a new
-one reached that version meanwhile (`tests/known_issues/test_storage_readers.py`).
+first got `unknown` too. It then failed if the path's log had the version, which was wrong only if the table moved to another file system and a new
+one reached that version meanwhile. [A later fix](bug-diverged-table-copy.md) covers that case.
 
 **Cost.** An output that is removed, moved far away or made unreadable between the rename and a takeover used to count as committed. The
 simulator's checker allows `unknown` only on such paths. A commit without a fault does nothing more.

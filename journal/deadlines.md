@@ -46,6 +46,6 @@ Neither has a deadline. `tests/cli/test_blocked_files.py`, `tests/faults/test_cl
 |---|---|---|
 | The retry of a local run that was killed in a chunkserver outage never returned | The same sequence on MooseFS, with T of 10 s, after the fixes | The retry exited with 5 after 52 s, and the next one committed. Three missing deadlines above fit it: an unloaded job, a blocked failure and a killed node. Which one it met is unknown. |
 | `run` returned 55 s after its commit | Reading only | A local run waited for a node that SIGKILL could not end, which has taken 58 s on MooseFS. That wait is now bounded; the link is unproven. |
-| 65 attempts were lost in the synthetic five jobs | None: the log is gone, and the run needs a machine of its own | Unexplained |
+| 65 attempts were lost in the synthetic five jobs | The log is gone. [One rerun](restored-checks.md) on an overloaded machine lost none. | Unexplained |
 | A test that forks hung | 15 runs of `tests/storage/test_mount.py` under load | All passed. On a full MooseFS, starting a child process appeared to block while another thread's write did. |
 | Three nested subqueries crashed or timed out | 100 seeds of the `nesting` generator, from 7700000. Two larger campaigns were stopped for lack of time. | No crash, timeout or wrong row. The original seed was not recorded. |

@@ -7,7 +7,7 @@ What the reviewer changed is marked *added*, and had [a second review](#second-r
 
 | Check | Verdict | Planted fault |
 |---|---|---|
-| The table checker exempted a failed job whose version is in a renamed table (84a15af) | Restored: the exemption is gone, and the commit is decided from the log. A move to another file system is a known issue. | `fail_if_table_was_renamed` breaks P5 at seed 13 |
+| The table checker exempted a failed job whose version is in a renamed table (84a15af) | Restored: the exemption is gone, and the commit is decided from the log. A move to another file system now gives [an unknown outcome](bug-diverged-table-copy.md). | `fail_if_table_was_renamed` breaks P5 at seed 13 |
 | The simulator exempted a repeated task | Restored (90e6d48). It shows [an open bug](bug-hidden-task-record.md). | `ignore_saved_work` breaks P3 at seed 0 |
 | Its fault only shortened an output file | It has flipped a bit since 3296cb3, but replaces one name only, so an early link stays intact. *Added:* a schedule that damages the file itself. Damaged pages are [an open bug](bug-damaged-output-page.md). | A commit that compares only sizes passed 400 random schedules. The new schedule fails without the footer check. |
 | The night test ran sequences until it passed | Restored: ten fixed sequences, among them the first six, require all earlier events ("retained scans" are now "files in retained runs"). Three runs in different directories, on shared cores, gave equal counts of every event. | A version id without the file's size, times, footer and inode fails seed 1 |
