@@ -345,3 +345,31 @@ def test_abstract_class_stays_abstract(tmp_path):
 def test_key_that_replaces_another_during_loading_is_reported(tmp_path, container):
     with pytest.raises(PermanentTaskError, match=r"the hash of a \w+ changes"):
         pickle.loads(store_function(tmp_path, {}, f"{NODES}nodes[1].peers = {container}", "lambda: nodes"))
+
+
+REDUCED_RULE = """
+class Rule:
+    limit = -1
+    def __init__(self): self.limit = 7
+    def __reduce__(self): return type(self), ()
+"""
+
+
+@pytest.mark.parametrize("first_name", ["Rule", "DEFAULT"])
+def test_reduce_that_would_skip_init_is_reported(tmp_path, first_name):
+    definitions = f"{REDUCED_RULE}    def get_limit(self): return DEFAULT.limit\nDEFAULT = Rule()"
+    with pytest.raises(PermanentTaskError, match="__reduce__ calls Rule"):
+        pickle.loads(store_function(tmp_path, {}, definitions, f"lambda first={first_name}: Rule().get_limit()"))
+
+
+@pytest.mark.parametrize(
+    "definitions",
+    [
+        f"{REDUCED_RULE}DEFAULT = Rule()",
+        f"{REDUCED_RULE}class Child(Rule): pass\nDEFAULT = Child.default = Child()",
+        "class Rule:\n limit = 7\n def __reduce__(self): return Rule, ()\nDEFAULT = Rule.default = Rule()",
+    ],
+    ids=["no_cycle", "inherited_init", "no_init"],
+)
+def test_reduce_that_skips_no_init_is_accepted(tmp_path, definitions):
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: DEFAULT.limit"))() == 7

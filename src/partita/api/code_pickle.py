@@ -200,14 +200,18 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return object.__new__, (type(item),), item.__getstate__()
         reduction = self.installed_objects.reduce_object(item) or self._decorator_objects.reduce_object(item)
         reduction = reduction or _reduce_standard_object(item)
-        if reduction is not NotImplemented or not self._has_stored_setstate(type(item)):
+        if reduction is NotImplemented and self._has_stored_method(type(item), "__reduce__"):
+            match item.__reduce_ex__(self.proto):
+                case type() as cls, arguments if self._has_stored_method(cls, "__init__"):
+                    return StateQueue.call_class, (self._state_queue, _find_owner(cls, "__init__"), cls, *arguments)
+        if reduction is not NotImplemented or not self._has_stored_method(type(item), "__setstate__"):
             return reduction
         if isinstance(reduction := item.__reduce_ex__(self.proto), str) or len(reduction) not in (3, 4, 5):
             return NotImplemented
         return *reduction, *[None] * (5 - len(reduction)), functools.partial(StateQueue.set_state, self._state_queue)
 
-    def _has_stored_setstate(self, cls: type) -> bool:
-        owner = next((base for base in inspect.getmro(cls) if "__setstate__" in vars(base)), None)
+    def _has_stored_method(self, cls: type, name: str) -> bool:
+        owner = _find_owner(cls, name)
         return owner is not None and cls not in self.dispatch_table and self._is_stored_class(owner)
 
     def _reduce_class(self, cls: type, constructor: Any, arguments: Any, state: Any, *rest: Any) -> tuple[Any, ...]:
@@ -330,6 +334,10 @@ def _reduce_standard_object(item: Any) -> Any:
     if type(item) is msgspec.Meta:
         return functools.partial(msgspec.Meta, **dict(item.__rich_repr__())), ()
     return NotImplemented
+
+
+def _find_owner(cls: type, attribute_name: str) -> type | None:
+    return next((base for base in inspect.getmro(cls) if attribute_name in vars(base)), None)
 
 
 def _is_named_wrapper(item: Any) -> bool:

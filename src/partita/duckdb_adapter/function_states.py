@@ -9,6 +9,8 @@ from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
+from partita.model.errors import PermanentTaskError
+
 
 class StateQueue:
     """One instance serves one load of a pickle."""
@@ -32,6 +34,15 @@ class StateQueue:
         self._incomplete_classes.pop(id(cls), None)
         for instance, instance_state in self._pending_states.pop(id(cls), ()):
             self._restore_or_defer_state(instance, instance_state)
+
+    def call_class(self, init_owner: type, cls: type, *arguments: Any) -> object:
+        """For an instance that has no state, so that only the __init__ of init_owner sets its attributes."""
+        if id(init_owner) in self._incomplete_classes:
+            raise PermanentTaskError(
+                f"a function cannot be loaded, because {init_owner.__name__} refers to an instance whose __reduce__ "
+                f"calls {cls.__name__}. Create that instance in the function."
+            )
+        return cls(*arguments)
 
     def set_state(self, instance: object, state: object) -> None:
         if id(instance) not in self._instances:
