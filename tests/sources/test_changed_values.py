@@ -194,12 +194,16 @@ def test_parquet_text_without_annotation(wrap_value):
     assert rows == [(wrap_value(text),) for text in ("a", "plain", "Größe\n")]
 
 
-def test_table_text_without_annotation():
+def write_unannotated_table(text):
     write_deltalake("pages", pa.table({"text": ["a"]}))
     (data_path,), (log_path,) = Path("pages").glob("*.parquet"), Path("pages/_delta_log").glob("*.json")
     old_size = data_path.stat().st_size
-    pq.write_table(pa.table({"text": ["Größe".encode()]}), data_path)
+    pq.write_table(pa.table({"text": [text.encode()]}), data_path)
     log_path.write_text(log_path.read_text().replace(f'"size":{old_size}', f'"size":{data_path.stat().st_size}'))
+
+
+def test_table_text_without_annotation():
+    write_unannotated_table("Größe")
     check_bad_file("FROM delta_scan('pages')", "UTF8 annotation")
 
 

@@ -1,0 +1,62 @@
+"""Nodes that lack free space, file descriptors or a readable epoch record."""
+
+import time
+from contextlib import closing, suppress
+from types import SimpleNamespace
+
+import pytest
+
+from partita.client import background_cluster
+from partita.client.local_cluster import ClusterSize
+from partita.control.client import DriverClient
+from partita.model.errors import StorageUnavailableError
+from partita.model.job import EpochRecord
+from partita.storage.cluster import claim_epoch
+from partita.storage.mount import initialize_storage
+from partita.worker.launcher import ExecutorLauncher
+from tests.support.cluster import Cluster, wait_until
+from tests.worker.test_descriptor_limit import raise_emfile
+
+
+@pytest.mark.xfail(strict=True, raises=StorageUnavailableError, reason="a driver reserves four blocks")
+def test_fifth_epoch_is_claimed_on_a_full_file_system(small_mount, tmp_path):
+    with Cluster(small_mount) as cluster:
+        cluster.directory = tmp_path  # For the logs.
+        driver = cluster.start_driver()
+        wait_until((small_mount / "storage/reserve/block-3").exists, "the driver has reserved its blocks")
+        driver.kill()
+        for epoch in range(2, 7):
+            with suppress(OSError), (small_mount / "filler").open("ab") as file:
+                file.write(bytes(2 << 20))
+            record = EpochRecord(epoch, "driver", "127.0.0.1", 34000)
+            assert claim_epoch(cluster.storage, record) == record
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the failed restart leaves a closed socket, which raises EBADF")
+def test_fork_server_is_restarted_after_a_temporary_descriptor_limit(tmp_path, monkeypatch):
+    with closing(ExecutorLauncher(str(tmp_path), 0, "info")) as launcher:
+        launcher._process.kill()
+        launcher._process.wait()
+        with monkeypatch.context() as patch, suppress(OSError):
+            patch.setattr("socket.socketpair", raise_emfile)
+            launcher.clear_read_cache()
+        launcher.clear_read_cache()
+        assert launcher._process.poll() is None
+
+
+@pytest.mark.xfail(strict=True, raises=background_cluster.ClusterStartError, reason="one read exhausts the timeout")
+def test_cluster_starts_after_a_blocked_read_of_a_lost_epoch_record(tmp_path, monkeypatch):
+    def fail_after_mount_timeout(_client):
+        monkeypatch.setattr(DriverClient, "get_cluster_status", get_cluster_status)
+        clock.monotonic = lambda: time.monotonic() + 120
+        raise StorageUnavailableError("the chunk of the epoch record is lost")
+
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=time.sleep)
+    get_cluster_status = DriverClient.get_cluster_status
+    monkeypatch.setattr(background_cluster, "time", clock)
+    monkeypatch.setattr(DriverClient, "get_cluster_status", fail_after_mount_timeout)
+    cluster = background_cluster.BackgroundCluster(initialize_storage(tmp_path / "storage"))
+    try:
+        assert len(cluster.start(ClusterSize(1, 1), []).workers) == 1
+    finally:
+        cluster.stop()

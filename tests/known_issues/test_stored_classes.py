@@ -1,0 +1,51 @@
+"""Classes and modules whose stored copies differ from the program's, or are refused."""
+
+import pickle
+import subprocess
+
+import pytest
+
+from tests.api.test_decorator_objects import VALIDATION_MODULE, store_decorated_function
+from tests.api.test_local_modules import store_function
+from tests.api.test_shared_variables import call_twice
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a stored base class lists the program's subclasses")
+def test_installed_class_lists_the_subclasses_of_the_program(tmp_path):
+    definitions = "from html.parser import HTMLParser\nclass LinkParser(HTMLParser): pass"
+    code = store_function(tmp_path, {}, definitions, "lambda: [cls.__name__ for cls in HTMLParser.__subclasses__()]")
+    assert "LinkParser" in pickle.loads(code)()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="msgspec exposes only the results of these options")
+@pytest.mark.parametrize(
+    ("option", "expected"), [("rename='camel'", {"pageId": 1}), ("tag=str.lower", {"type": "page", "page_id": 1})]
+)
+def test_struct_that_the_job_defines_inherits_options(tmp_path, option, expected):
+    definitions = f"import msgspec\nclass Base(msgspec.Struct, {option}): pass\n"
+    definitions += "def call():\n class Page(Base): page_id: int\n return msgspec.to_builtins(Page(1))"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "call"))() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pickle calls the class before it has its attributes")
+@pytest.mark.parametrize("reduction", ["lambda: Rule(), ()", "Rule, (), {'name': 'a'}"])
+def test_reduce_of_an_instance_that_its_class_names_calls_init(tmp_path, reduction):
+    definitions = "class Rule:\n limit = -1\n def __init__(self): self.limit = 7\n"
+    definitions += f" def __reduce__(self): return {reduction}\n def get_limit(self): return DEFAULT.limit\n"
+    code = store_function(tmp_path, {}, f"{definitions}DEFAULT = Rule()", "lambda: Rule().get_limit()")
+    assert pickle.loads(code)() == 7
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="a module is stored with all functions")
+def test_unused_function_may_name_an_unpicklable_variable(tmp_path):
+    modules = {"limits.py": "import threading\nLOCK = threading.Lock()\nSIZE = 5\ndef get_lock(): return LOCK"}
+    assert pickle.loads(store_function(tmp_path, modules, "import limits", "lambda: limits.SIZE"))() == 5
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="the wrapper holds all module variables")
+def test_validate_call_with_defer_build_is_stored(tmp_path):
+    source = VALIDATION_MODULE.replace("True", "False")  # The value of __pydantic_complete__.
+    code = store_decorated_function(
+        tmp_path, "pydantic._internal._validate_call", source, "ValidateCallWrapper(lambda: 5)"
+    )
+    assert call_twice(code, tmp_path / "site-packages") == "[5, 5]"
