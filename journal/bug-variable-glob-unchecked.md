@@ -23,8 +23,10 @@ work files or Delta files were refused. A comparison with DuckDB over 27 pattern
 **Wrong guess.** That retries and resumption were affected too. They already distrust every variable with a `FROM` clause. The new listings
 stay out of the retry digest, where a further match would make a retry a new write.
 
-**Limit.** `query_table` with an unquoted argument is unchecked, as are a `query_table`
-that also names a view, and a call whose listing is refused, as for a dangling link. Where a call stays as written, DuckDB's listing can differ from the checked
+**`query_table`** was unchecked if its path was an identifier or stood beside a view, as a review (a model) noted. The identifier's text is now the
+path, and a list is rewritten item by item. The cost was not measured. Identifiers inside a list fail to bind, although DuckDB accepts them.
+
+**Limit.** A call is unchecked if its listing is refused, as for a dangling link. Where a call stays as written, DuckDB's listing can differ from the checked
 one (`tests/known_issues/test_input_listings.py`).
 
 **Cost,** measured only for the first fix. Over 20,000 local files, `explain` took 1.7 s instead of 0.5.0's 0.7 s with `glob`, and 8.6 s instead of 1.6 s with

@@ -203,3 +203,15 @@ def test_change_of_a_sniffed_file_is_refused(monkeypatch):
     call_after(monkeypatch, "check_variable_inputs", lambda: Path("a.csv").write_text("a;b\n10;20\n"))
     with pytest.raises(StorageUnavailableError, match=r"a\.csv changed"):
         evaluate_variable("SELECT Delimiter FROM sniff_csv('a.csv')")
+
+
+@pytest.mark.parametrize("arguments", ['"in/day=0/a.parquet"', "['t', 'in/day=0/a.parquet'], true"])
+@pytest.mark.parametrize("is_split", [False, True])
+def test_query_table_checks_a_file_in_an_identifier_or_beside_a_table(monkeypatch, arguments, is_split):
+    query = f"WITH t AS (SELECT 5 AS id) SELECT list(id ORDER BY id) FROM query_table({arguments})"
+    if is_split:
+        call_after(monkeypatch, "check_variable_inputs", split_file)
+        with pytest.raises(StorageUnavailableError, match=r"a\.parquet changed"):
+            evaluate_variable(query)
+    else:
+        assert evaluate_variable(query) == duckdb.sql(query).fetchall()[0][0]

@@ -138,11 +138,11 @@ class ReaderReplacer:
         return result
 
     def _expand_query_call(self, name: str, function: Json, table_names: frozenset[str]) -> str:
-        """Returns "" if the call reads no files, or if query_table names a view or a CTE."""
-        if any(item["expression"]["class"] == "COLUMN_REF" for item in function["arguments"]):  # A table's bare name.
-            return ""
+        """Returns "" if the call reads no files."""
         values = [
-            self.binder.evaluate_expression(self.binder.print_expression(item["expression"]))
+            ".".join(item["expression"]["column_names"])  # DuckDB takes an identifier for a string.
+            if item["expression"]["class"] == "COLUMN_REF"
+            else self.binder.evaluate_expression(self.binder.print_expression(item["expression"]))
             for item in function["arguments"]
         ]
         if not values or not values[0]:
@@ -151,9 +151,15 @@ class ReaderReplacer:
         if name == "query_table":
             union = " UNION ALL BY NAME " if any(values[1:]) else " UNION ALL "
             tables = list(map(str, values[0] if isinstance(values[0], list) else values[:1]))
-            if any(not infer_reader_name(table) or table.rpartition(".")[2].lower() in table_names for table in tables):
+            paths = {
+                path for path in filter(infer_reader_name, tables) if path.rpartition(".")[2].lower() not in table_names
+            }
+            if not paths:
                 return ""
-            sql = union.join(f"FROM {quote_string(table)}" for table in tables)
+            sql = union.join(
+                f"FROM {quote_string(table)}" if table in paths else f"FROM query_table({quote_string(table)})"
+                for table in tables
+            )
         replaced = self.replace_readers(sql)
         return self.binder.print_query(self.binder.parse_query(replaced)) if replaced != sql else ""
 
