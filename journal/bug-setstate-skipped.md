@@ -12,7 +12,11 @@ An empty class has no abstract methods.
 
 **Rejected.** A second load, as for `__hash__`: `__setstate__` would use the first load's global variables, such as a sentinel.
 
-**Limit.** A custom `__reduce__` or `__getnewargs__` of such an instance still calls the empty class.
+**`__reduce__`.** A review (a model) showed that a result of `(Rule, ())` calls the empty class and skips `__init__`. Loading now fails if the
+result has no state and the class that defines `__init__` is incomplete (`test_reduce_that_would_skip_init_is_reported`).
+
+**Limit.** A result with a state or a factory function is not checked, because it often sets every attribute. Otherwise those of `__init__`
+are missing (`tests/known_issues/test_stored_classes.py`). `__reduce_ex__` and `__getnewargs__` are not checked either.
 
 **Cost.** Not measured. **Test.** `test_instance_that_its_class_reaches_is_restored_by_setstate` and
 `test_method_may_name_instances_of_its_class`.

@@ -20,8 +20,10 @@ keys, use the same file system. The decompressed copy of a gzip file is verified
 intact input file a bad file. `SpillFile`, `ValueFile` and the read cache had checksums. The result of `to_arrow` is an ordinary
 output, which is fsynced and read back.
 
-Not covered, and not reproduced: the local copy of a log from which a Delta checkpoint is written, and what the client's own
-DuckDB spills, for example in a large `SET VARIABLE`.
+Not covered, and not reproduced: the local copy of a log from which a Delta checkpoint is written.
+
+**Open.** The client's own DuckDB spills without checksums. With its memory limit lowered by a patch, a zeroed page changed a `SET VARIABLE`
+(`tests/known_issues/test_client_spill.py`). No fix was tried.
 
 **Test.** `tests/execution/test_spill_corruption.py`.
 

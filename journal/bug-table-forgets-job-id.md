@@ -11,8 +11,8 @@
 entry it reads the manifest in the version's directory: a live file there proves the commit, and otherwise the id is refused,
 because a job that lost its version can leave such a directory too.
 
-**Limit.** For a write of 0.5.0 or 0.4.0, nothing remains once its `txn` action and entry have expired and vacuum has removed
-its files.
+**Limit.** For a write of 0.5.0 or 0.4.0, nothing remains once its `txn` action and entry have expired and an earlier release's vacuum
+has removed its manifest (`tests/known_issues/test_expired_job_ids.py`). The current vacuum keeps it.
 
 **Cost.** A named job reads the start of each retained entry that another program wrote.
 

@@ -1,4 +1,4 @@
-"""Text files that do not disprove DuckDB's wrong guess, and one that only SET VARIABLE cannot read."""
+"""Text files that do not disprove DuckDB's wrong guess, and files that SET VARIABLE cannot read."""
 
 from contextlib import suppress
 
@@ -42,3 +42,10 @@ def test_variable_reads_a_large_file_with_multiline_values():
     row_count = len(write_pages("a.csv"))
     setup = "SET VARIABLE row_count = (SELECT count(text) FROM 'a.csv');"
     assert run_query("SELECT getvariable('row_count') AS row_count", setup) == [(row_count,)]
+
+
+@pytest.mark.xfail(strict=True, raises=PlanningError, reason="the list is evaluated as an expression over columns")
+def test_query_table_in_a_variable_accepts_a_list_of_identifiers():
+    write_files("csv", "id\n1\n")
+    setup = 'SET VARIABLE id = (FROM query_table(["0.csv"]));'
+    assert run_query("SELECT getvariable('id') AS id", setup) == [(1,)]

@@ -28,8 +28,8 @@ def test_id_of_an_earlier_release_is_recognized_after_compaction_and_vacuum(sess
     for manifest_path in path.glob(f"_data/*/{OUTPUT_MANIFEST_NAME}"):
         if int(manifest_path.parent.name.partition("-")[0]) == 1:
             manifest_path.unlink()  # As the vacuum of 0.5.0 does.
-    with suppress(UsageError):
-        append_value(session, path, 1)
+    with partita.connect(slots=1) as local_session, suppress(UsageError):
+        append_value(local_session, path, 1)
     assert read_ids(path) == [0, 1, 2]
 
 
