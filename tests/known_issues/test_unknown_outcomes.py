@@ -83,7 +83,9 @@ def test_table_commit_on_full_storage_waits_for_the_cache_timeout(job, path):
                 raise OSError(errno.ENOSPC, "injected")
             super().create_empty_file(name)
 
-    hidden_path = path.rename(path.with_name("hidden"))
+    interrupt_commit(job, "link", "_delta_log")
+    (hidden_path := path.parent / "other/mount/hidden").parent.mkdir(parents=True)
+    path.rename(hidden_path)
     with suppress(StorageUnavailableError):
         publish_with(job, FullStorage(job.store.storage.directory))
     hidden_path.rename(path)
