@@ -1,7 +1,8 @@
-"""The client's DuckDB spills during SET VARIABLE, and a page of its spill file is damaged."""
+"""The client's DuckDB spills during SET VARIABLE, and pages of its spill files are damaged."""
 
 from contextlib import suppress
 
+import duckdb
 import pytest
 
 from partita.duckdb_adapter import databases
@@ -9,7 +10,8 @@ from partita.model.errors import LocalDiskError
 from tests.execution.test_spill_corruption import list_nonempty_files
 from tests.support.text_input import run_query
 
-ROW_COUNT = 4_000_000
+ROWS = "SELECT hash(range) AS value FROM range(12000000)"
+"""Incompressible, because DuckDB detects most damage to a compressed block."""
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the spill files of tasks have checksums")
@@ -17,8 +19,9 @@ def test_damaged_spill_file_does_not_change_a_variable(tmp_path, monkeypatch):
     def damage_spill_files() -> int:
         for path in list_nonempty_files(tmp_path / "spill"):
             with path.open("r+b") as file:
-                file.seek(path.stat().st_size // 2 // 4096 * 4096 + 8192)
-                file.write(bytes(4096))
+                for offset in range(8192, path.stat().st_size - 4096, 32768):
+                    file.seek(offset)
+                    file.write(bytes(4096))
         return 0
 
     def open_small_database(open_database=databases._open_database):
@@ -28,7 +31,8 @@ def test_damaged_spill_file_does_not_change_a_variable(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(databases, "_idle_databases", [])
     monkeypatch.setattr(databases, "_open_database", open_small_database)
-    rows = f"SELECT i, row_number() OVER (ORDER BY hash(i)) AS position FROM range({ROW_COUNT}) t(i)"
-    setup = f"SET VARIABLE total = (SELECT sum(i + if(position = 1, damage_spill_files(), 0))::BIGINT FROM ({rows}));"
+    query = "SELECT bit_xor(xor(value, (SELECT count(*) * damage_spill_files() FROM t)::UBIGINT)) FROM t"
+    setup = f"SET VARIABLE checksum = (WITH t AS MATERIALIZED ({ROWS}) {query});"
+    expected_rows = duckdb.sql(f"SELECT bit_xor(value) FROM ({ROWS})").fetchall()
     with suppress(LocalDiskError):
-        assert run_query("SELECT getvariable('total') AS total", setup) == [(sum(range(ROW_COUNT)),)]
+        assert run_query("SELECT getvariable('checksum') AS checksum", setup) == expected_rows

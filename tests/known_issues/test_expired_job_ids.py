@@ -39,7 +39,7 @@ def test_append_that_was_resumed_with_a_repaired_file_is_recognized_after_a_name
         dataset = session.sql(f"SELECT sum(id)::BIGINT AS id FROM '{path}-[0-9].parquet'")
         dataset.write_delta(path, append=True, **options)
 
-    resume_after_repair(cluster, path, append_sum)
+    resume_after_repair(cluster, path, append_sum, has_listings=True)
     append_sum(job_id="second-sum")
     with suppress(UsageError):
         append_sum()
