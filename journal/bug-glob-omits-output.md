@@ -17,8 +17,8 @@ Directories with other names are skipped as in DuckDB.
 **Regression.** A tester of the clients (a model) renamed the directory, or reached it through a symbolic link, and the second run
 doubled its rows, because the paths were compared as text. An input now counts as a match if it has its real path, or its name, size and footer hash.
 Without that hash, a tester of the input checks (a model) had unrelated small files refused. That tester also found that resolving the
-inputs' real paths failed a job while their mount was unavailable. Now an input is resolved only if it or its directory has the name of a match,
-and an error is ignored. With such a name, a mount that hangs still blocks the submission.
+inputs' real paths failed a job while their mount was unavailable. An error is now ignored. Resolving only the inputs
+with the name of a match caused [another regression](bug-glob-reads-linked-input.md).
 
 **Still open.** If all inputs were removed since, the output is read, as DuckDB would read its file: a compaction looks the same as a nightly
 overwrite. No fix was tried (`tests/known_issues/test_input_listings.py`).
@@ -27,7 +27,3 @@ overwrite. No fix was tried (`tests/known_issues/test_input_listings.py`).
 
 **Tests.** `tests/sources/test_omitted_files.py`: `test_glob_reads_an_output_that_is_named_like_a_file_once` and
 `test_ambiguous_match_of_an_output_is_refused`, and the four after it.
-
-**Known issue.** A tester of this fix (a model) found that the comparison of names misses an output that was read
-through a link of another name and rewritten since, so a glob doubles its rows
-(`tests/known_issues/test_derived_outputs.py`). No fix was tried. This fix stays, because the old bug was worse.

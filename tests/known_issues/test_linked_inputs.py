@@ -1,4 +1,4 @@
-"""A glob matches an output and its input, which the output's job has read through a link of another name."""
+"""A glob matches an output and its rewritten input, which was read through a link that no longer exists."""
 
 from contextlib import suppress
 
@@ -12,7 +12,7 @@ from tests.support.in_process_cluster import InProcessCluster
 from tests.support.text_input import run_query
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an input is compared only with matches of its name")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest has only the path of the link")
 def test_glob_does_not_read_both_an_output_and_its_linked_input(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "pages").mkdir()
@@ -20,5 +20,7 @@ def test_glob_does_not_read_both_an_output_and_its_linked_input(tmp_path, monkey
     (tmp_path / "latest.parquet").symlink_to("pages/raw.parquet")
     script = f"COPY (FROM 'latest.parquet') TO '{tmp_path}/pages/clean.parquet' (FORMAT parquet)"
     InProcessCluster(tmp_path / "storage").run_request(JobRequest(script, JobSettings()))
+    (tmp_path / "latest.parquet").unlink()
+    duckdb.execute("COPY (SELECT unnest([1, 2]) AS id) TO 'pages/raw.parquet'")
     with suppress(PlanningError):
-        assert run_query("FROM 'pages/*.parquet'") == [(1,)]
+        assert run_query("FROM 'pages/*.parquet'") == [(1,), (2,)]

@@ -4,6 +4,7 @@ import errno
 import gzip
 import os
 import shutil
+import threading
 from pathlib import Path
 
 import duckdb
@@ -14,6 +15,7 @@ from partita.client.request import JobRequest
 from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
+from partita.sources import links
 from tests.support.in_process_cluster import InProcessCluster
 
 
@@ -136,18 +138,63 @@ def test_output_of_another_file_with_the_name_and_size_of_a_match_is_read(cluste
     assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,), (3,), (4,)]
 
 
-@pytest.mark.parametrize(
-    ("name", "error"), [("night-1", OSError(errno.ENOTCONN, "outage")), ("raw", AssertionError("lstat would block"))]
-)
-def test_matched_output_is_read_while_the_mount_of_its_inputs_is_unavailable(cluster, monkeypatch, name, error):
+@pytest.mark.parametrize("name", ["night-1", "raw"])
+@pytest.mark.parametrize("is_hung", [False, True])
+def test_matched_output_is_read_while_the_mount_of_its_inputs_is_unavailable(cluster, monkeypatch, name, is_hung):
     def read_link_status(path, read_real_status=os.lstat, **options):
         if os.path.basename(path) == "upstream":
-            raise error
+            if is_hung and not is_released.wait(60):
+                is_released.set()
+            raise OSError(errno.ENOTCONN, "outage")
         return read_real_status(path, **options)
 
+    is_released = threading.Event()
     write_output_of_upstream_file(cluster, name)
     monkeypatch.setattr(os, "lstat", read_link_status)
+    monkeypatch.setattr(links, "_STALL_TIMEOUT_SECONDS", 0.1)
     assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,), (3,), (4,)]
+    assert not is_released.is_set()
+    is_released.set()
+
+
+def test_output_derived_from_a_rewritten_output_through_a_link_is_refused(cluster):
+    write_output(cluster, "SELECT 1 AS id", "clean/source.parquet")
+    os.symlink("clean/source.parquet", "latest")
+    write_output(cluster, "FROM 'latest/*.parquet'", "clean/derived.parquet")
+    shutil.rmtree("clean/source.parquet")
+    write_output(cluster, "SELECT 1 AS id", "clean/source.parquet")
+    with pytest.raises(PlanningError, match=r"derived\.parquet, which was computed from other matches"):
+        read_rows(cluster, "FROM 'clean/*.parquet'")
+
+
+@pytest.mark.parametrize("change", ["none", "rewrite", "unlink"])
+def test_output_derived_from_a_file_through_a_link_is_refused(cluster, change):
+    duckdb.execute("COPY (SELECT 1 AS id) TO 'clean/raw.parquet'")
+    os.symlink("clean/raw.parquet", "latest.parquet")
+    write_output(cluster, "FROM 'latest.parquet'", "clean/derived.parquet")
+    if change == "rewrite":
+        duckdb.execute("COPY (SELECT unnest([1, 2]) AS id) TO 'clean/raw.parquet'")
+    elif change == "unlink":
+        os.unlink("latest.parquet")
+    with pytest.raises(PlanningError, match=r"derived\.parquet, which was computed from other matches"):
+        read_rows(cluster, "FROM 'clean/*.parquet'")
+
+
+def test_output_beside_a_link_to_its_rewritten_input_is_refused(cluster):
+    write_output_of_upstream_file(cluster, "raw")
+    duckdb.execute("COPY (SELECT unnest([4, 5]) AS night) TO 'upstream/raw.parquet'")
+    os.symlink("../upstream/raw.parquet", "clean/latest.parquet")
+    with pytest.raises(PlanningError, match=r"other\.parquet, which was computed from other matches"):
+        read_rows(cluster, "FROM 'clean/*.parquet'")
+
+
+def test_outputs_of_successive_targets_of_one_link_are_read(cluster):
+    for night in (1, 2):
+        duckdb.execute(f"COPY (SELECT {night} AS night) TO 'raw-{night}.parquet'")
+        os.symlink(f"raw-{night}.parquet", "link")
+        os.rename("link", "latest.parquet")
+        write_output(cluster, "FROM 'latest.parquet'", f"clean/night-{night}.parquet")
+    assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,)]
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,5 @@
 """Lists the files of the outputs that a glob matches by name, where DuckDB's COPY would have written one file."""
 
-import functools
 import os
 from collections import defaultdict
 from collections.abc import Mapping, Sequence, Set
@@ -12,6 +11,7 @@ import xxhash
 from partita.model.errors import PlanningError
 from partita.model.job import ManifestInputFile, OutputManifest
 from partita.sources.errors import UnstableListingError
+from partita.sources.links import resolve_reachable_paths
 from partita.sources.listing import Expansion, escape_glob, expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files
 from partita.sources.versions import read_file_statuses
@@ -39,42 +39,47 @@ def expand_matched_outputs(expansions: Sequence[Expansion]) -> dict[str, dict[st
 
 
 def _find_derived_outputs(manifests: Mapping[str, OutputManifest], listed_paths: Set[str]) -> set[str]:
-    """Returns the outputs that were computed from another match. A moved input keeps its name, size and footer."""
-    inputs = [(path, file) for path, item in manifests.items() for source in item.inputs for file in source.files]
+    """Returns the outputs of which an input has the real path of another match, or is a copy of one."""
+    sources = [(path, source) for path, manifest in manifests.items() for source in manifest.inputs]
+    inputs = [(path, file) for path, source in sources for file in source.files]
+    if not inputs:
+        return set()
     matches_by_file = _index_possible_copies([file for _, file in inputs], listed_paths)
     for path, manifest in manifests.items():
         for entry in filter(attrgetter("row_count"), manifest.files):
             matches_by_file[entry.path, entry.size_bytes, entry.footer_hash].add(path)
-    resolve_directory, derived_paths = functools.cache(_resolve_input_directory), set()
+    input_paths = {tuple(file.path for file in source.files) for _, source in sources}
+    real_paths = resolve_reachable_paths([listed_paths, *input_paths])
     real_directories = {path: resolve_real_path(path) for path in manifests}
-    real_paths = {*listed_paths, *real_directories.values()}
-    matched_names = {*map(os.path.basename, (*real_paths, *manifests)), *(name for name, _, _ in matches_by_file)}
+    matched_paths = {*listed_paths, *map(real_paths.get, listed_paths), *real_directories.values()}
+    derived_paths = set()
     for path, file in inputs:
-        directory, name = os.path.split(file.path)
-        if matched_names.isdisjoint((name, os.path.basename(directory))):  # Its mount may block every system call.
-            continue
-        directory = resolve_directory(directory)
-        if directory == real_directories[path]:  # An update in place has replaced that input.
-            continue
-        copy_paths = matches_by_file[name, file.size_bytes, file.footer_hash] - {path}
-        if copy_paths or real_paths & {directory, os.path.join(directory, name)}:
+        directory = os.path.dirname(real_path := real_paths.get(file.path, file.path))
+        # An update in place has replaced the inputs in its own directory.
+        is_matched = directory != real_directories[path] and matched_paths & {directory, real_path}
+        keys = ((key, file.size_bytes, file.footer_hash) for key in (os.path.basename(file.path), file.modified_ns))
+        if is_matched or any(matches_by_file.get(key, set()) - {path} for key in keys):
             derived_paths.add(path)
     return derived_paths
 
 
 def _index_possible_copies(
     files: Sequence[ManifestInputFile], listed_paths: Set[str]
-) -> defaultdict[tuple[str, int, str], set[str]]:
-    """Returns the listed_paths that have the name and size of one of files, by name, size and footer hash."""
-    sizes_by_name: dict[str, set[int]] = defaultdict(set)
-    for file in files:
-        sizes_by_name[os.path.basename(file.path)].add(file.size_bytes)
-    paths = sorted(path for path in listed_paths if os.path.basename(path) in sizes_by_name)
-    paths_by_file: defaultdict[tuple[str, int, str], set[str]] = defaultdict(set)
+) -> defaultdict[tuple[str | int, int, str], set[str]]:
+    """Returns the listed_paths that may equal one of files, by name or modification time, size and footer hash.
+
+    A copy keeps the name. A renamed file, or the target of a link that no longer leads to it, keeps the time.
+    """
+    input_keys = {(key, file.size_bytes) for file in files for key in (os.path.basename(file.path), file.modified_ns)}
+    paths = sorted(listed_paths)
+    paths_by_file: defaultdict[tuple[str | int, int, str], set[str]] = defaultdict(set)
     for path, status in zip(paths, read_file_statuses(paths), strict=True):
-        if status and status.size_bytes in sizes_by_name[name := os.path.basename(path)]:
-            with suppress(FileNotFoundError, PermissionError):  # A task reports these errors.
-                paths_by_file[name, status.size_bytes, _hash_footer(path, status.size_bytes)].add(path)
+        if status is None:
+            continue
+        for key in (os.path.basename(path), status.modified_ns):
+            if (key, status.size_bytes) in input_keys:
+                with suppress(FileNotFoundError, PermissionError, IsADirectoryError):  # A task reports these errors.
+                    paths_by_file[key, status.size_bytes, _hash_footer(path, status.size_bytes)].add(path)
     return paths_by_file
 
 
@@ -84,13 +89,6 @@ def _hash_footer(path: str, size_bytes: int) -> str:
         trailer_offset = stream.seek(max(size_bytes - 8, 0))
         stream.seek(max(trailer_offset - int.from_bytes(stream.read(4), "little"), 0))
         return xxhash.xxh3_64_hexdigest(stream.read())
-
-
-def _resolve_input_directory(directory: str) -> str:
-    try:
-        return resolve_real_path(directory)
-    except OSError:  # The job does not need that mount, because all its matches were resolved.
-        return directory
 
 
 def _expand_output(

@@ -1,0 +1,22 @@
+# A glob read both an output and its linked input
+
+**Found by** a tester of `bug-glob-omits-output.md` (a model). The blocked submission was found by reading the code (a model).
+
+**Symptom.** `clean/*.parquet` matched a file or output, and an output computed from it through a link such as `latest`. It read the rows twice.
+A hung mount also blocked the submission, if it held an output's input with the name of a match. That was reproduced with a blocking `lstat`.
+
+**Cause.** To avoid hung mounts, only the inputs with the name of a match were resolved.
+
+**Fix.** All inputs and matches are resolved, including links to files, in one daemon thread for each reader call. After 10 s without
+progress, the remaining paths are compared as text. An input also counts as a match if it has its size, modification time and footer hash,
+which needs no link.
+
+**Still open.** The input was rewritten, and the link was removed, redirected or is unreachable (`tests/known_issues/test_linked_inputs.py`).
+The manifest would have to store real paths, and 0.5.0 could not read an output with a further field.
+
+**Cost,** only for a glob that matches an output by name: one `stat` per match, and one listing of each directory of the matches and inputs.
+For 20,000 local files these took 0.16 s and 0.10 s (single runs). A hung mount adds 10 to 20 s to each listing.
+
+**Changed check.** The test of an unavailable mount asserted that `lstat` is not called. It now blocks that call, for both names.
+
+**Tests.** `test_output_derived_from_*` and the two after them in `tests/sources/test_omitted_files.py`.

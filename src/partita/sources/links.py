@@ -1,0 +1,50 @@
+"""Resolves the symbolic links in paths that a job does not read, and whose mount may therefore fail or hang."""
+
+import functools
+import os
+import threading
+import time
+from collections.abc import Collection, Iterable
+from contextlib import suppress
+
+from partita.storage.real_paths import resolve_real_path
+
+_STALL_TIMEOUT_SECONDS = 10.0
+
+
+def resolve_reachable_paths(path_groups: Iterable[Collection[str]]) -> dict[str, str]:
+    """Returns the real path of each path that can be resolved. A system call that hangs blocks only its own group."""
+    real_paths: dict[str, str] = {}
+    progress_time = time.monotonic()
+
+    @functools.cache
+    def list_link_names(directory: str) -> set[str]:
+        nonlocal progress_time
+        names = set()
+        with suppress(OSError), os.scandir(directory) as entries:
+            for entry in entries:
+                progress_time = time.monotonic()
+                if entry.is_symlink():
+                    names.add(entry.name)
+        return names
+
+    def resolve_paths(paths: Collection[str]) -> None:
+        nonlocal progress_time
+        for path in paths:
+            progress_time = time.monotonic()
+            directory, name = os.path.split(path)
+            with suppress(OSError):
+                real_path = os.path.join(resolve_directory(directory), name)
+                real_paths[path] = resolve_real_path(real_path) if name in list_link_names(directory) else real_path
+
+    resolve_directory = functools.cache(resolve_real_path)
+    threads = [threading.Thread(target=resolve_paths, args=(paths,), daemon=True) for paths in path_groups]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        while thread.is_alive():
+            previous_time = progress_time
+            thread.join(_STALL_TIMEOUT_SECONDS)
+            if thread.is_alive() and progress_time == previous_time:
+                return real_paths.copy()
+    return real_paths
