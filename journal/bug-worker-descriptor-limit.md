@@ -9,8 +9,9 @@ process id. Either `OSError` ended the executor pool.
 without storage, so it is retried until the stall timeout. A signal goes through `os.kill` while the executor's socket is open:
 the fork server closes its end right after it has reaped the process.
 
-**Limits.** A worker still exits if the restart of its fork server fails with EMFILE, which leaves a closed socket
-(`tests/known_issues/test_node_resources.py`; no fix was tried). By the code, it also exits if `/proc` cannot be opened for
-several new executors in a row.
+A restart of the fork server that failed with EMFILE left a closed socket, on which the next request raised EBADF. That request now
+repeats the restart. Clearing the read cache ignores EMFILE too, because every request and attempt states the cache's generation.
+
+**Limits.** By the code, a worker exits if `/proc` cannot be opened for several new executors in a row.
 
 **Cost.** Not measured. **Test.** `tests/worker/test_descriptor_limit.py`, also with a real worker's `RLIMIT_NOFILE`.

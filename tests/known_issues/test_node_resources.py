@@ -1,7 +1,7 @@
 """Nodes that lack free space, file descriptors or a readable epoch record."""
 
 import time
-from contextlib import closing, suppress
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -13,9 +13,7 @@ from partita.model.errors import StorageUnavailableError
 from partita.model.job import EpochRecord
 from partita.storage.cluster import claim_epoch
 from partita.storage.mount import initialize_storage
-from partita.worker.launcher import ExecutorLauncher
 from tests.support.cluster import Cluster, wait_until
-from tests.worker.test_descriptor_limit import raise_emfile
 
 
 @pytest.mark.xfail(strict=True, raises=StorageUnavailableError, reason="a driver reserves four blocks")
@@ -30,18 +28,6 @@ def test_fifth_epoch_is_claimed_on_a_full_file_system(small_mount, tmp_path):
                 file.write(bytes(2 << 20))
             record = EpochRecord(epoch, "driver", "127.0.0.1", 34000)
             assert claim_epoch(cluster.storage, record) == record
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the failed restart leaves a closed socket, which raises EBADF")
-def test_fork_server_is_restarted_after_a_temporary_descriptor_limit(tmp_path, monkeypatch):
-    with closing(ExecutorLauncher(str(tmp_path), 0, "info")) as launcher:
-        launcher._process.kill()
-        launcher._process.wait()
-        with monkeypatch.context() as patch, suppress(OSError):
-            patch.setattr("socket.socketpair", raise_emfile)
-            launcher.clear_read_cache()
-        launcher.clear_read_cache()
-        assert launcher._process.poll() is None
 
 
 @pytest.mark.xfail(strict=True, raises=background_cluster.ClusterStartError, reason="one read exhausts the timeout")

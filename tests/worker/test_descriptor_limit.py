@@ -5,12 +5,14 @@ import errno
 import gc
 import resource
 import signal
+from contextlib import closing
 from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from partita.worker.executor_handle import ExecutorHandle
+from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pool import ExecutorPool
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
@@ -61,6 +63,20 @@ def test_failed_launch_closes_its_descriptors(monkeypatch):
     with pytest.raises(OSError, match="Too many open files"):
         ExecutorHandle(Mock())
     assert psutil.Process().num_fds() <= initial_count
+
+
+@pytest.mark.parametrize("failing_call", ["socket.socketpair", "subprocess.Popen"])
+def test_fork_server_is_restarted_after_a_temporary_descriptor_limit(tmp_path, monkeypatch, failing_call):
+    with closing(ExecutorLauncher(str(tmp_path), 0, "info")) as launcher:
+        pool = ExecutorPool(launcher, 1, 1 << 30, None, Mock())
+        launcher._process.kill()
+        launcher._process.wait()
+        with monkeypatch.context() as patch:
+            patch.setattr(failing_call, raise_emfile)
+            pool.clear_read_cache()
+            pool.clear_read_cache()
+        pool.clear_read_cache()
+        assert launcher._process.poll() is None
 
 
 def test_worker_runs_jobs_after_a_temporary_descriptor_limit(tmp_path):

@@ -1,6 +1,7 @@
 """The supervisor's side of the fork server. Imports little, so that the fork server can be started first."""
 
 import socket
+from contextlib import suppress
 
 from partita.control.spawn import start_module
 from partita.model.function_environment import get_hash_seed
@@ -41,12 +42,13 @@ class ExecutorLauncher:
     def _send_request(self, descriptors: list[int]) -> None:
         """Restarts the fork server if it has died."""
         request = self.cache_generation.to_bytes(REQUEST_BYTES)
-        try:
-            socket.send_fds(self._socket, [request], descriptors)
-        except ConnectionError:
-            self.close()
-            self._start_fork_server()
-            socket.send_fds(self._socket, [request], descriptors)
+        if self._socket.fileno() >= 0:  # A failed restart can leave it closed.
+            with suppress(ConnectionError):
+                socket.send_fds(self._socket, [request], descriptors)
+                return
+        self.close()
+        self._start_fork_server()
+        socket.send_fds(self._socket, [request], descriptors)
 
     def _start_fork_server(self) -> None:
         self._socket, server_socket = socket.socketpair()

@@ -6,7 +6,8 @@ import logging
 import math
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
@@ -144,7 +145,8 @@ class ExecutorPool:
             )
 
     def clear_read_cache(self) -> None:
-        self._launcher.clear_read_cache()
+        with _ignore_descriptor_limit():  # The next request to the fork server also states the new cache generation.
+            self._launcher.clear_read_cache()
 
     def abort_attempt(self, attempt_id: str, reason: str) -> None:
         for executor, running in list(self._running.items()):
@@ -167,12 +169,9 @@ class ExecutorPool:
 
     def _fill_slots(self) -> None:
         """A slot that stays empty for lack of file descriptors gets its executor from start_attempt."""
-        try:
+        with _ignore_descriptor_limit():
             while len(self._idle) + len(self._running) < self._slot_count:
                 self._idle.insert(0, self._launch_executor())
-        except OSError as error:
-            if error.errno not in _DESCRIPTOR_LIMIT_ERRNOS:
-                raise
 
     def _launch_executor(self) -> ExecutorHandle:
         executor = ExecutorHandle(self._launcher)
@@ -260,3 +259,12 @@ def describe_exit(exit_code: int | None, has_oom_killer_run: bool) -> AttemptFai
     if exit_code < 0:
         return AttemptFailure("crash", f"the executor died of signal {-exit_code} ({signal.strsignal(-exit_code)})")
     return AttemptFailure("crash", f"the executor exited with code {exit_code}")
+
+
+@contextmanager
+def _ignore_descriptor_limit() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _DESCRIPTOR_LIMIT_ERRNOS:
+            raise
