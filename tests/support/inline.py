@@ -18,6 +18,7 @@ from partita.duckdb_adapter.script import parse_script
 from partita.execution.context import TaskContext
 from partita.execution.runner import execute_task
 from partita.model.date_formats import check_date_formats
+from partita.model.duration_units import check_duration_units
 from partita.model.histogram import decode_bucket_sizes
 from partita.model.plan import (
     ALL_KEYS,
@@ -117,6 +118,7 @@ class InlineJob:
         ]
         for _, result in self.results:
             check_date_formats(result.date_evidence)
+            check_duration_units(result.duration_fields)
         output_files = [file for index in range(len(self.plan.stages)) for file in self._run_stage(index)]
         self.output_files = self._unify_footers(select_output_files(output_files))
         if shard_count := getattr(self.plan.sink, "shard_count", None):

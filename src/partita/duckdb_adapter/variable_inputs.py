@@ -8,6 +8,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from partita.duckdb_adapter.arrow_durations import list_duration_fields, select_used_durations
 from partita.duckdb_adapter.csv_dialects import hash_rows
 from partita.duckdb_adapter.error_texts import PATH_ERRNOS, is_storage_fault, shorten_message
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
@@ -17,7 +18,8 @@ from partita.duckdb_adapter.task_settings import UNSOUND_OPTIMIZERS
 from partita.duckdb_adapter.text_streams import decompress_chunks, has_content
 from partita.ir.quoting import quote_identifier
 from partita.model.date_formats import check_date_formats
-from partita.model.errors import DateFormatError, PlanningError, StorageUnavailableError
+from partita.model.duration_units import DurationField, check_duration_units
+from partita.model.errors import DateFormatError, DurationUnitError, PlanningError, StorageUnavailableError
 from partita.model.plan import FileVersion, InputFile, Source
 
 _BATCH_ROW_COUNT = 1024
@@ -37,10 +39,12 @@ def check_variable_input(
         return
     finder = DriftFinder(connection, source)
     compression = evaluate_option(connection, source.options, "compression", "VARCHAR")
+    durations: list[DurationField] = []
     for path in paths:
         try:
             if source.format == "parquet":
                 _verify_page_checksums(path, used_names)
+                durations += select_used_durations(list_duration_fields(path, _read_stored_schema(path)), source)
             if source.format == "parquet" or _verify_text_file(path, infer_codec(path, compression)):
                 finder.check_file(path)
             if path in finder.serial_paths and "ignore_errors" in source.options:  # Otherwise DuckDB reports it.
@@ -59,13 +63,15 @@ def check_variable_input(
                     continue
             message = shorten_message(error) if isinstance(error, duckdb.Error) else str(error)
             raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from error
-    with suppress(DateFormatError):
+    with suppress(DateFormatError, DurationUnitError):
+        check_duration_units(durations)
         check_date_formats(finder.date_evidence)
         return
     try:
         with ignore_float_bounds(connection):
             check_date_formats(item for item in finder.date_evidence if not is_excluded(item.path))
-    except DateFormatError as error:
+            check_duration_units(item for item in durations if not is_excluded(item.path))
+    except (DateFormatError, DurationUnitError) as error:
         raise PlanningError(f"in an input of SET VARIABLE, {error}") from error
 
 
@@ -106,6 +112,17 @@ def _verify_text_file(path: str, codec: str | None) -> bool:
     if codec is None:
         return has_content(path, size_bytes)
     return sum(map(len, decompress_chunks(path, codec, size_bytes))) > 0
+
+
+def _read_stored_schema(path: str) -> bytes | None:
+    """Returns None for a file without rows, and for one whose footer only DuckDB can parse."""
+    try:
+        metadata = pq.read_metadata(path)
+    except (OSError, pa.ArrowException) as error:
+        if isinstance(error, OSError) and error.errno:
+            raise
+        return None
+    return (metadata.metadata or {}).get(b"ARROW:schema") if metadata.num_rows else None
 
 
 def _verify_page_checksums(path: str, column_names: set[str]) -> None:

@@ -63,6 +63,12 @@ class DateFormatError(IntegrityError):
     __str__ = PartitaError.__str__
 
 
+class DurationUnitError(IntegrityError):
+    """The files of one reader store a duration in different units. No file is bad, so none may be skipped."""
+
+    __str__ = PartitaError.__str__
+
+
 class SampleMismatchError(IntegrityError):
     """Sampled values are wrong. Committed tasks may hold more outside the sample, so the job ends without a retry."""
 

@@ -9,6 +9,7 @@ import msgspec
 import xxhash
 
 from partita.model.date_formats import DateEvidence
+from partita.model.duration_units import DurationField
 from partita.model.ledger import Tally
 from partita.model.plan import FileStatus, FileVersion, InputFile, KeyRange, Sink, TableSink
 from partita.model.record import Record
@@ -292,6 +293,8 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     """hash_checksums of the files that a compaction task has concatenated."""
     date_evidence: tuple[DateEvidence, ...] = ()
     """Of the files in snapshots."""
+    duration_fields: tuple[DurationField, ...] = ()
+    """The used ones of the files in snapshots."""
 
     @property
     def exchange_files(self) -> list[ExchangeFile]:

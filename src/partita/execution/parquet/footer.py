@@ -14,6 +14,8 @@ from partita.model import thresholds
 
 MAGIC = b"PAR1"
 TRAILER_BYTES = 8  # The metadata length as a little-endian uint32, then the magic number.
+HIDDEN_SCHEMA_KEY = b"ARROW:hidden"
+"""Replaces ARROW:schema in the result of parse_metadata."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,7 +51,7 @@ class ParquetFooter:
         ]
         content = bytearray().join([MAGIC, *parts, _encode_trailer(sum(map(len, parts)))])  # It may have 100 MB.
         for match in list(re.finditer(b"\x0cARROW:schema", content)):
-            content[match.start() : match.end()] = b"\x0cARROW:hidden"
+            content[match.start() : match.end()] = b"\x0c" + HIDDEN_SCHEMA_KEY
         try:
             return pq.read_metadata(pa.BufferReader(content))
         except (OSError, pa.ArrowException) as error:  # PyArrow reports Thrift errors as OSError.

@@ -9,8 +9,9 @@ from contextlib import ExitStack, contextmanager
 import pyarrow.parquet as pq
 import xxhash
 
+from partita.duckdb_adapter.arrow_durations import list_duration_fields, select_used_durations
 from partita.execution.context import TaskContext
-from partita.execution.parquet.footer import read_footer
+from partita.execution.parquet.footer import HIDDEN_SCHEMA_KEY, read_footer
 from partita.execution.read_errors import track_read
 from partita.execution.scan.content_check import ContentChecker
 from partita.execution.scan.snapshot import (
@@ -23,6 +24,7 @@ from partita.execution.scan.snapshot import (
 from partita.execution.session import open_session
 from partita.model import thresholds
 from partita.model.date_formats import DateEvidence, deduplicate_evidence
+from partita.model.duration_units import DurationField, deduplicate_durations
 from partita.model.errors import BadFileError, InputFileError
 from partita.model.plan import FileStatus, FileVersion, InputFile, Plan
 from partita.model.task import FileSnapshot, RowGroups, SnapshotTask, TaskResult
@@ -50,6 +52,7 @@ class _SnapshotBuilder:
         self._context = context
         self._defects: dict[str, str] = {}
         self._serial_paths: set[str] = set()
+        self._duration_fields: list[DurationField] = []
         self._expected_footer_bytes = thresholds.FOOTER_READ_BYTES
 
     def build_snapshots(self) -> TaskResult:
@@ -73,13 +76,20 @@ class _SnapshotBuilder:
             time.sleep(1)  # All tasks read after this, when a write gets later times.
         # A catalog stores no findings, so the next job must check these files again.
         omitted_paths = {*self._task.defects, *self._serial_paths, *(item.path for item in date_evidence)}
+        omitted_paths.update(field.path for field in self._duration_fields)
         kept_entries = [
             entry
             for path, entry in entries.items()
             if self._plan.uses_state and entry.status.changed_ns < started_ns and path not in omitted_paths
         ]
         block = encode_block(kept_entries, bool(new_paths)) if kept_entries else None
-        return TaskResult(snapshots=snapshots, catalog_block=block, date_evidence=deduplicate_evidence(date_evidence))
+        durations = (field for field in self._duration_fields if field.path not in self._task.defects)
+        return TaskResult(
+            snapshots=snapshots,
+            catalog_block=block,
+            date_evidence=deduplicate_evidence(date_evidence),
+            duration_fields=deduplicate_durations(select_used_durations(durations, self._source)),
+        )
 
     def _read_statuses(self) -> dict[str, FileStatus]:
         """Checks that the submitter may read each file, and that it is the listed version."""
@@ -128,6 +138,8 @@ class _SnapshotBuilder:
             self._context.counters.input_bytes += footer_bytes
             self._context.counters.progress_bytes += status.size_bytes
             metadata = footer.parse_metadata()
+            if metadata.num_rows and (key_values := metadata.metadata):
+                self._duration_fields.extend(list_duration_fields(path, key_values.get(HIDDEN_SCHEMA_KEY)))
             groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
             row_groups = RowGroups.pack([item.num_rows for item in groups], list(map(_sum_compressed_bytes, groups)))
             schema_hash = xxhash.xxh3_64_hexdigest(footer.parse_schema().content)

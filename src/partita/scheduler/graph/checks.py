@@ -9,6 +9,7 @@ from fractions import Fraction
 import numpy as np
 
 from partita.model.date_formats import check_date_formats
+from partita.model.duration_units import check_duration_units
 from partita.model.errors import IntegrityError
 from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, KeyRange, Plan, ScanInput
 from partita.model.status import LedgerEntry
@@ -39,6 +40,7 @@ def verify_task_set(task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan:
             if file.path != listed_file.path:
                 raise IntegrityError(f"{task_set.name} describes {file.path} instead of {listed_file.path}")
         check_date_formats(item for task in tasks for item in task.manifest.result.date_evidence)
+        check_duration_units(item for task in tasks for item in task.manifest.result.duration_fields)
         return ()
     entries = [_reconcile_input(task_set, tasks, index, plan) for index in range(len(task_set.inputs))]
     return tuple(entry for entry in entries if entry is not None)

@@ -23,7 +23,7 @@ from partita.storage.interface import Storage
 from partita.storage.records import decode_record, encode_record
 from partita.storage.state.store import StateEntry, StateStore
 
-_KEY_PREFIX = "catalog1-"
+_KEY_PREFIX = "catalog2-"
 """The number changes with the meaning of CatalogEntry."""
 _INDEX_NAME, _BLOCKS_NAME = "index", "blocks"
 _MAX_SEARCHED_CATALOG_COUNT = 4
