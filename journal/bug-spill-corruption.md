@@ -22,8 +22,7 @@ output, which is fsynced and read back.
 
 Not covered, and not reproduced: the local copy of a log from which a Delta checkpoint is written.
 
-**Open.** The client's own DuckDB spills without checksums. With its memory limit lowered by a patch, a zeroed page changed a `SET VARIABLE`
-(`tests/known_issues/test_client_spill.py`). No fix was tried.
+The client's own DuckDB is the subject of `bug-client-spill.md`.
 
 **Test.** `tests/execution/test_spill_corruption.py`.
 

@@ -9,6 +9,7 @@ import duckdb
 _DATABASE_SETTINGS: dict[str, Any] = {
     "autoinstall_known_extensions": False,
     "enable_external_file_cache": False,
+    "temp_directory": "",  # DuckDB's spill files have no checksums, so a damaged one could change a variable.
     "threads": 1,
 }
 _idle_databases: list[duckdb.DuckDBPyConnection] = []

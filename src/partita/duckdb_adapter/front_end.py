@@ -282,6 +282,12 @@ class _SourceTables:
         except PlanningError as error:
             if _MISSING_SOURCE_ERROR.search(str(error)):
                 raise _refuse_reading_variable() from error
+            if isinstance(error.__cause__, duckdb.OutOfMemoryException):
+                raise UnsupportedQueryError(
+                    f"The query of SET VARIABLE {statement.name}",
+                    "it exceeds the memory of the client, which does not spill",
+                    "write the value as a subquery of the main query",
+                ) from error
             raise
         self._binder.run_statement("ROLLBACK")  # It restores the tables, drops the macros and keeps the variable.
         check_unchanged(self._binder.connection, self._path_function_files, lambda _: False)
