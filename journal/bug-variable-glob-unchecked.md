@@ -26,8 +26,8 @@ stay out of the retry digest, where a further match would make a retry a new wri
 **`query_table`** was unchecked if its path was an identifier or stood beside a view, as a review (a model) noted. The identifier's text is now the
 path, and a list is rewritten item by item. The cost was not measured. Identifiers inside a list fail to bind, although DuckDB accepts them.
 
-**Limit.** A call is unchecked if its listing is refused, as for a dangling link. Where a call stays as written, DuckDB's listing can differ from the checked
-one (`tests/known_issues/test_input_listings.py`).
+**Limit.** A call is unchecked if its listing is refused, as for a dangling link. The calls that stayed as written are the subject of
+`bug-variable-listed-by-duckdb.md`.
 
 **Cost,** measured only for the first fix. Over 20,000 local files, `explain` took 1.7 s instead of 0.5.0's 0.7 s with `glob`, and 8.6 s instead of 1.6 s with
 `parquet_file_metadata` (single runs, busy machine).

@@ -105,30 +105,6 @@ def test_duckdb_finds_the_hive_keys_beside_an_empty_partitioned_output(tmp_path)
     assert duckdb.sql("FROM read_parquet('clean/**/*.parquet', union_by_name = true)").fetchall() == [(0, "en")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB evaluates this glob() after the joint listing")
-@pytest.mark.parametrize("pattern", ["*/rows.csv", "*/*.csv"])
-def test_glob_in_a_variable_matches_only_files_that_the_query_reads(tmp_path, monkeypatch, pattern):
-    def add_file(directory):
-        Path(directory).mkdir()
-        Path(directory, "rows.csv").write_text("id\n1\n")
-
-    def synchronize_between_writes(inputs):
-        add_file("b")
-        has_changed = synchronize(inputs)
-        add_file("c")
-        return has_changed
-
-    cluster, synchronize = InProcessCluster(tmp_path / "storage"), resolved_inputs.ResolvedInputs.synchronize
-    add_file("a")
-    Path("a/link.csv").symlink_to("absent")
-    monkeypatch.setattr(resolved_inputs.ResolvedInputs, "synchronize", synchronize_between_writes)
-    setup = f"SET VARIABLE file_count = (SELECT count(*) FROM glob('{pattern}'))"
-    query = "SELECT getvariable('file_count') - count(*) AS unread_count FROM '*/rows.csv', 'a/rows.csv'"
-    script = f"{setup}; COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
-    cluster.run_job(cluster.submit_request(JobRequest(script, JobSettings())))
-    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == [(0,)]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A compaction leaves the same manifest and files")
 def test_nightly_job_does_not_read_its_own_output_after_all_its_inputs_were_removed(tmp_path):
     cluster = InProcessCluster(tmp_path / "storage")

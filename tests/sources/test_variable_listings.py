@@ -77,6 +77,9 @@ def submit_query(cluster, value, query):
         "SELECT list_sort(list(file_name || stats_max)) FROM parquet_metadata('in/*/*.parquet')",
         "SELECT list_sort(list(file_name)) FROM parquet_file_metadata('in')",
         "SELECT count(*) FROM read_json_objects('in')",
+        "SELECT list_sort(list(file_name)) FROM parquet_file_metadata(['./in/', 'in/day=0/a.parquet'])",
+        "SELECT list(filename || day) FROM read_json_objects('in/day=1')",
+        "SELECT list(file) FROM glob(['absent', 'in/day=0/a.json', 'in/*/'])",
         "SELECT list_sort(list(name)) FROM parquet_schema('in/*/*.parquet')",
         "SELECT count(*) FROM parquet_kv_metadata('in/*/*.parquet')",
         "SELECT count(*) FROM parquet_full_metadata('in/*/*.parquet')",
@@ -196,6 +199,38 @@ def test_variable_matches_only_files_that_the_query_reads(cluster, monkeypatch, 
     query = f"SELECT getvariable('v') - count(*) AS unread_count FROM {pattern}"
     cluster.run_job(submit_query(cluster, f"SELECT count(*) FROM {call.format(pattern)}", query))
     assert duckdb.sql("FROM 'clean/*.parquet'").fetchall() == [(0,)]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "SELECT count(*) FROM glob('new/*/rows.parquet')",
+        "SELECT count(*) FROM glob('new/*/')",
+        "SELECT count(*) FROM read_blob('new/*/')",
+        "SELECT count(*) FROM glob('new/*/*')",
+        "SELECT count(*) FROM parquet_file_metadata('new/*/*')",
+        "SELECT count(*) FROM parquet_file_metadata('new')",
+        "SELECT count(*) FROM glob(['new/a/rows.parquet', 'new/b/rows.parquet', 'new/c/rows.parquet'])",
+        "SELECT a FROM (SELECT COLUMNS(*) + (SELECT count(*) FROM glob('new/*/r*')) FROM (SELECT 0 AS a))",
+    ],
+)
+def test_pattern_that_duckdb_expands_matches_only_files_that_the_query_reads(cluster, monkeypatch, value):
+    def add_file(directory):
+        os.makedirs(f"new/{directory}")
+        write_ids(f"new/{directory}/rows.parquet", 1)
+
+    def synchronize_between_writes(inputs):
+        add_file("b")
+        has_changed = synchronize(inputs)
+        add_file("c")
+        return has_changed
+
+    synchronize = ResolvedInputs.synchronize
+    add_file("a")
+    os.symlink("absent", "new/a/link")
+    monkeypatch.setattr(ResolvedInputs, "synchronize", synchronize_between_writes)
+    cluster.run_job(submit_query(cluster, value, "SELECT getvariable('v'), count(*) FROM 'new/*/rows.parquet'"))
+    assert duckdb.sql("FROM 'clean/*.parquet'").fetchall() == [(2, 2)]
 
 
 def test_change_of_a_sniffed_file_is_refused(monkeypatch):

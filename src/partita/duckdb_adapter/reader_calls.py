@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import PurePosixPath
 
 from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder, find_expressions
@@ -40,6 +41,12 @@ def evaluate_reader_call(function: Json, binder: Binder, parameter_names: Collec
         raise PlanningError(f"{name} takes one path or list of paths, but got {len(positional)} unnamed arguments")
     _check_parameters(f"The path of {name}", positional[0], parameter_names)
     return ReaderCall(name, _evaluate_paths(name, positional[0], binder), tuple(options))
+
+
+def is_unreadable_directory(error: PlanningError) -> bool:
+    """Whether a listing raised error for a directory that may hold input files, and that DuckDB would skip."""
+    cause = error.__cause__
+    return isinstance(cause, PermissionError) and "lost+found" not in PurePosixPath(str(cause.filename)).parts
 
 
 def _check_parameters(description: str, expression: Json, parameter_names: Collection[str]) -> None:

@@ -8,7 +8,7 @@ from typing import Any
 
 from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.query_edits import QueryEdits
-from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call
+from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call, is_unreadable_directory
 from partita.duckdb_adapter.reader_options import infer_reader_name
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.tokens import (
@@ -123,8 +123,7 @@ class ReaderReplacer:
                 if any(star["columns"] for star in find_expressions(item, "STAR")):
                     replacer = replace(self, path_function_names=())
                     if replacer._visit(original, QueryEdits(edits.query), table_names, has_outer_query) == original:
-                        item.update(original)  # Only path functions were replaced, which DuckDB can list itself.
-                        continue
+                        continue  # Only path functions were replaced. Each result has the name of its column.
                     raise UnsupportedQueryError(
                         "COLUMNS beside a subquery that calls a reader",
                         "the names of its results are not known",
@@ -171,10 +170,9 @@ class ReaderReplacer:
             call = evaluate_reader_call({**function, "arguments": function["arguments"][:1]}, self.binder)
             paths = self.record_paths(call)
         except PlanningError as error:
-            cause = error.__cause__
-            if isinstance(cause, PermissionError) and "lost+found" not in PurePosixPath(str(cause.filename)).parts:
+            if is_unreadable_directory(error):
                 raise
-            return ""  # DuckDB accepts arguments and matches that a reader's listing refuses.
+            return ""  # DuckDB accepts an empty list, and reports a pattern without matches.
         if paths is None:
             return ""
         ordinality = " WITH ORDINALITY" * (node.get("with_ordinality") == "WITH_ORDINALITY")

@@ -9,6 +9,7 @@ import duckdb
 import msgspec
 import xxhash
 
+from partita.duckdb_adapter.reader_calls import is_unreadable_directory
 from partita.duckdb_adapter.reader_options import (
     PATH_FUNCTION_NAMES,
     READER_FORMATS,
@@ -20,6 +21,7 @@ from partita.duckdb_adapter.reader_sql import format_schema_map
 from partita.model.errors import PlanningError
 from partita.model.plan import InputFile, Source, SourceCall, estimate_listing_bytes
 from partita.sources.delta_scan import resolve_delta_scan
+from partita.sources.engine_listing import list_engine_matches
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
 from partita.sources.input_files import ANY_FORMAT, Listing, build_no_match_error, list_input_files
@@ -99,17 +101,41 @@ def _list_once(arguments: tuple[str, tuple[str, ...], bool], resolved_inputs: Re
 def _resolve_paths(
     connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], resolved_inputs: ResolvedInputs
 ) -> tuple[Source, tuple[InputFile, ...]]:
-    """The source has no columns. Its listing has only files, so DuckDB itself expands a path of a directory."""
+    """The source has no columns. Its listing has only files, so DuckDB expands a pattern that may match others."""
     is_parquet = function_name.startswith("parquet")
     file_format = "parquet" if is_parquet else "json" if "json" in function_name else ANY_FORMAT
     allows_empty_pattern = function_name in ("glob", "read_text", "read_blob")
-    listing = _list_once((file_format, tuple(paths), allows_empty_pattern), resolved_inputs)
+    arguments = (file_format, tuple(paths), allows_empty_pattern)
     call = SourceCall(function_name, tuple(map(make_absolute, paths)), {}, "")
-    source = Source("parquet", describe_paths(paths), {}, (), len(listing.files), 0, 0, {}, call=call)
-    has_directory = any(_may_match_directory(connection, function_name, path) for path in paths)
-    if any(map(GLOB_CHARACTER.search, paths)) and not has_directory and function_name not in SINGLE_FILE_FUNCTION_NAMES:
-        source = msgspec.structs.replace(source, spelled_paths=tuple(listing.schema_paths))
-    return source, listing.files
+    listing = _list_unless_refused(arguments, resolved_inputs)
+    matches = resolved_inputs.engine_matches.get(arguments)
+    if function_name in SINGLE_FILE_FUNCTION_NAMES:
+        matches = None
+    elif matches is None:
+        # ResolvedInputs does not list literal paths again, so it would not notice that an absent one has arrived.
+        has_absent_path = listing is not None and not listing.has_globs and len(listing.files) < len(paths)
+        if (
+            listing is None
+            or has_absent_path
+            or any(_may_match_directory(connection, function_name, path) for path in paths)
+        ):
+            matches = resolved_inputs.engine_matches[arguments] = list_engine_matches(*arguments)
+        elif any(map(GLOB_CHARACTER.search, paths)):
+            matches = listing.schema_paths
+    files, spelled_paths = listing.files if listing else (), None if matches is None else tuple(matches)
+    source = Source("parquet", describe_paths(paths), {}, (), len(files), 0, 0, {}, call=call)
+    return msgspec.structs.replace(source, spelled_paths=spelled_paths), files
+
+
+def _list_unless_refused(
+    arguments: tuple[str, tuple[str, ...], bool], resolved_inputs: ResolvedInputs
+) -> Listing | None:
+    try:
+        return _list_once(arguments, resolved_inputs)
+    except PlanningError as error:
+        if is_unreadable_directory(error):
+            raise
+        return None
 
 
 def _may_match_directory(connection: duckdb.DuckDBPyConnection, function_name: str, pattern: str) -> bool:

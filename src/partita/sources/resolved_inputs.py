@@ -3,6 +3,7 @@
 from collections.abc import Set
 from dataclasses import dataclass, field
 
+from partita.sources.engine_listing import list_engine_matches
 from partita.sources.errors import UnstableListingError
 from partita.sources.input_files import MAX_RELISTING_COUNT, Listing, find_instability, list_input_files
 from partita.sources.versions import wait_for_late_times
@@ -18,6 +19,8 @@ class ResolvedInputs:
     """The latest version of each Delta table, by real path."""
     listings: dict[tuple[str, tuple[str, ...], bool], Listing] = field(default_factory=dict)
     """By the arguments of list_input_files."""
+    engine_matches: dict[tuple[str, tuple[str, ...], bool], list[str]] = field(default_factory=dict)
+    """By the arguments of list_engine_matches."""
 
     @translate_storage_errors()
     def synchronize(self) -> bool:
@@ -25,11 +28,12 @@ class ResolvedInputs:
 
         Rows that moved from a later input to an earlier one between their listings would be in neither.
         """
-        if len(self.listings) + len(self.table_versions) < 2:
+        # DuckDB skips a directory after an error, so even a single listing of its own needs a confirmation.
+        if len(self.listings) + len(self.table_versions) < 2 and not self.engine_matches:
             return False
         listed_paths = {path for listing in self.listings.values() for path in listing.statuses}
         for index in range(MAX_RELISTING_COUNT):
-            earlier = ResolvedInputs(dict(self.table_versions), dict(self.listings))
+            earlier = ResolvedInputs(dict(self.table_versions), dict(self.listings), dict(self.engine_matches))
             if not self._update_inputs():
                 if index == 0:
                     return False
@@ -44,6 +48,9 @@ class ResolvedInputs:
         versions = self._read_latest_versions()
         has_changed = versions != self.table_versions
         self.table_versions.update(versions)
+        for arguments, paths in self.engine_matches.items():
+            self.engine_matches[arguments] = list_engine_matches(*arguments)
+            has_changed |= self.engine_matches[arguments] != paths
         for arguments, previous in self.listings.items():
             if previous.has_globs:
                 self.listings[arguments] = listing = list_input_files(*arguments, previous)
@@ -58,6 +65,9 @@ class ResolvedInputs:
         """Removed rows may have moved into an input that the last pass had already listed."""
         for arguments, listing in self.listings.items():
             if removed_paths := set(earlier.listings[arguments].spelled_paths).difference(listing.spelled_paths):
+                raise UnstableListingError(min(removed_paths), "disappeared")
+        for arguments, paths in self.engine_matches.items():
+            if removed_paths := set(earlier.engine_matches[arguments]).difference(paths):
                 raise UnstableListingError(min(removed_paths), "disappeared")
         versions = dict(self._read_latest_versions().items() - earlier.table_versions.items())
         if len(versions) > 1 or any(item.paths != earlier.listings[key].paths for key, item in self.listings.items()):
