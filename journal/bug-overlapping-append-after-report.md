@@ -32,5 +32,5 @@ processes, through the command and the Python API. Only the 8 that appended a gr
 
 Its regressions and gaps are in `bug-overlapping-append-regressions.md`.
 
-**Open.** A tester of the later fixes (a model) found that any Python call below a join or an `unnest` disables the check, even if it
-only computes an output column. Following the columns that the condition reads was not tried.
+**Later.** A tester of the later fixes (a model) found that any Python call below a join or an `unnest` disables the check, even if it
+only computes an output column. `bug-overlapping-append-exemptions.md` removes that exemption and most others.

@@ -11,10 +11,8 @@
 | A retried `UNION ALL` doubled rows | Every branch had to repeat | One branch that reads files suffices |
 | So did a query with a column named `today` | The name counted as the clock | `today`, `now` and `ago` need parentheses |
 
-**Open** (`tests/known_issues/test_unrecognized_retries.py`). The retry of a newly exempt query equals the next night's run.
-An append of 0.5.0 recorded no input in its manifest, so the next one has nothing to compare. Its test uses a named append.
-
-**Limits** (from the code). An update's manifest may list no input, so it still needs one `--job-id` after such a `resume` and `gc`.
+**Later.** `bug-overlapping-append-exemptions.md` reverts the first and third fix, which let retries double rows. An update was
+still refused after such a `resume` and `gc` (`bug-update-refused-after-resume-and-gc.md`).
 
 **Cost.** Not measured. **Tests.** `tests/delta/test_repeated_rows.py` and `test_resumed_writes.py`.
 

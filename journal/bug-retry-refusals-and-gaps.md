@@ -21,6 +21,10 @@ a changed parameter (`tests/known_issues/test_unrecognized_retries.py`).
 
 **No bug.** An empty string in a partition column fails the job with exit code 1, as documented and as in 0.5.0.
 
+A tester (a model) suspected that `get_status()` on a `wait=False` append prevents its detachment. It does not reproduce: the
+submitter detaches at the submission, and only a wait with a positive timeout revokes that. The `status` case of
+`test_submitted_append_is_unreported_only_after_an_interrupted_wait` checks it.
+
 **Cost** (not timed). An unnamed write reads the specification of each earlier one of its query, back to a named one. Python
 code is hashed three times. After a monitor's `wait`, a retry with changed input is a new write, as in 0.5.0;
 that is a known issue too.

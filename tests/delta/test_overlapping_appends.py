@@ -81,9 +81,7 @@ def test_unreported_append_is_refused_after_the_replacement_of_its_lookup_file(c
 
 @pytest.mark.parametrize("ending", ["no wait", "status", "wait", "interrupted wait"])
 def test_submitted_append_is_unreported_only_after_an_interrupted_wait(cluster, session, path, ending):
-    write_batches(path, 1)
-    query = "SELECT max(id) AS id FROM {new}"
-    job = append_query(session, path, query, wait=False)
+    job = append_maximum(session, path, 1, wait=False)
     if ending == "status":
         job.get_status()
     elif ending == "wait":
@@ -92,9 +90,8 @@ def test_submitted_append_is_unreported_only_after_an_interrupted_wait(cluster, 
         with mock.patch.object(JobClient, "get_status", side_effect=SimulatedCrash), pytest.raises(SimulatedCrash):
             job.wait()
     cluster.wait_for_job(JobStore(cluster.storage, job.job_id))
-    write_batches(path, 2)
     with expect_refusal(job.job_id, "has not reported") if is_interrupted else nullcontext():
-        append_query(session, path, query)
+        append_maximum(session, path, 2)
     assert read_ids(path) == ([1] if is_interrupted else [1, 2])
 
 
@@ -153,9 +150,13 @@ def test_interrupted_local_wait_refuses_a_retry_with_more_input(tmp_path, output
     assert not list(tmp_path.rglob(".partita-*"))
 
 
+def rewrite_batch(path, value):
+    """The file keeps its path, so only the report of the previous append tells the next one from a retry."""
+    duckdb.execute(f"COPY (SELECT {value}::INTEGER AS id) TO '{path}-batch.parquet'")
+
+
 def append_maximum(session, path, value, **options):
-    """Adds a batch, and aggregates it with all earlier ones."""
-    write_batches(path, value)
+    rewrite_batch(path, value)
     return append_query(session, path, "SELECT max(id) AS id FROM {new}", **options)
 
 
@@ -221,13 +222,6 @@ def test_overlapping_append_runs_after_resume_has_reported_the_previous_one(clus
     (path / "other").rmdir()
     run_command("resume", error.value.status.job_id, "--storage", cluster.storage.directory)
     append_maximum(session, path, 2)
-    assert read_ids(path) == [1, 2]
-
-
-def test_nightly_aggregate_of_a_growing_directory_runs(session, path):
-    for value in (1, 2):
-        write_batches(path, value)
-        append_query(session, path, "SELECT max(id) AS id FROM {new}")
     assert read_ids(path) == [1, 2]
 
 
@@ -311,11 +305,10 @@ def test_anti_join_on_a_null_partition_value_is_refused(session, path):
 
 
 def test_overlapping_append_runs_after_a_named_retry_has_reported_the_previous_one(cluster, session, path):
-    write_batches(path, 1, 2)
+    rewrite_batch(path, 2)
     rows = session.sql(f"SELECT max(id) AS id FROM '{path}-*.parquet'")
     job_id = commit_unreported_write(cluster, rows.write_delta, path, append=True)
-    os.remove(f"{path}-1.parquet")
-    write_batches(path, 3)
+    rewrite_batch(path, 3)
     run_command("status", job_id, "--storage", cluster.storage.directory)
     with expect_refusal(job_id, "has not reported"):
         rows.write_delta(path, append=True)

@@ -14,7 +14,13 @@ from partita.storage.job_store import JobStore
 from partita.storage.layout import UNREPORTED_PREFIX
 from partita.storage.submission import submit_job
 from tests.delta.test_changed_retries import UNKNOWN_FUNCTION_PATTERN, set_manifest_release
-from tests.delta.test_overlapping_appends import append_maximum, append_next_batch, append_query, write_batches
+from tests.delta.test_overlapping_appends import (
+    append_maximum,
+    append_next_batch,
+    append_query,
+    rewrite_batch,
+    write_batches,
+)
 from tests.delta.test_repeated_writes import (
     append_row,
     cluster,
@@ -65,6 +71,27 @@ def test_append_of_more_input_runs_after_an_append_of_release_0_5(cluster, sessi
     assert read_ids(path) == [1, 2, 3]
 
 
+@pytest.mark.parametrize("has_function", [False, True])
+def test_only_new_files_are_appended_after_a_reported_append_of_release_0_5(cluster, path, has_function):
+    def append_files(threshold):
+        with partita.connect(cluster.storage.directory) as session:
+            query = "FROM {new} ANTI JOIN '{path}.blocklist-0.parquet' USING (id)"
+            if has_function:  # The digest of a function differs from that of 0.5.0, like one with another threshold.
+                session.create_function("is_large", lambda value: value > threshold, ["INTEGER"], "BOOLEAN")
+                query += " WHERE is_large(id)"
+            append_query(session, path, query)
+
+    write_batches(f"{path}.blocklist", 0)
+    write_batches(path, 1)
+    job_id = commit_as_release_0_5(cluster, append_files, -1, is_interrupted=False)
+    write_batches(path, 2)
+    with expect_refusal(job_id, "an earlier release"):
+        append_files(0)
+    os.remove(f"{path}-1.parquet")
+    append_files(0)
+    assert read_ids(path) == [1, 2]
+
+
 def test_new_batch_runs_after_an_interrupted_append_of_release_0_5(cluster, session, path):
     commit_as_release_0_5(cluster, append_next_batch, session, path, 1, is_interrupted=True)
     os.utime(next(path.parent.glob(f"{UNREPORTED_PREFIX}*/*")), (1, 1))
@@ -95,7 +122,7 @@ def test_other_query_with_a_function_runs_after_an_interrupted_append_of_release
 
 def test_named_retry_with_a_function_ends_the_refusals_after_an_append_of_release_0_5(cluster, path):
     def append_batch(session, value, **options):
-        write_batches(path, value)
+        rewrite_batch(path, value)
         with session:
             session.create_function("get_value", lambda _: value, ["INTEGER"], "INTEGER")
             append_query(session, path, "SELECT get_value(max(id)) AS id FROM {new}", **options)

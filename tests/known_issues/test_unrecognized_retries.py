@@ -7,7 +7,6 @@ from contextlib import suppress
 
 import pytest
 
-import partita
 from partita.model.errors import UsageError
 from tests.delta.test_overlapping_appends import append_query, write_batches
 from tests.delta.test_repeated_writes import cluster, commit_unreported_write, path, read_ids, session
@@ -27,36 +26,16 @@ def test_retry_over_a_copy_of_its_input_is_applied_once(cluster, session, path):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next night's append looks the same")
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT min(id) AS id FROM {new}",
-        "FROM {new} WHERE id < year(current_date)",
-        "FROM {new} QUALIFY row_number() OVER (PARTITION BY id % 2 ORDER BY id DESC) = 1",
-        "FROM {new} WHERE is_positive(id)",
-        "FROM (SELECT id, is_positive(id) AS flag FROM {new}) LEFT JOIN (SELECT 1 AS id) USING (id)",
-    ],
-)
-def test_retry_that_could_select_other_rows_is_applied_once_after_a_monitor_has_waited(cluster, path, query):
+@pytest.mark.parametrize("join", ["JOIN", "SEMI JOIN", "LEFT JOIN"])
+def test_retry_with_a_new_lookup_file_is_applied_once_after_a_monitor_has_waited(cluster, session, path, join):
+    query = f"FROM {{new}} {join} '{{path}}.lookup-1.parquet' USING (id)"
     write_batches(path, 1)
-    with partita.connect(cluster.storage.directory) as session:
-        session.create_function("is_positive", lambda value: value > 0, ["INTEGER"], "BOOLEAN")
-        session.get_job(commit_unreported_write(cluster, append_query, session, path, query)).wait()
-        write_batches(path, 2)
-        with suppress(UsageError):
-            append_query(session, path, query)
-    assert read_ids(path).count(1) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest lists no input files")
-def test_retry_with_more_input_is_applied_once_after_an_append_without_a_retry_digest(session, path):
-    """An unnamed append of 0.5.0 records neither a retry digest nor its input, like this named one."""
-    write_batches(path, 1)
-    append_query(session, path, job_id="earlier-release")
-    write_batches(path, 2)
+    write_batches(f"{path}.lookup", 1)
+    session.get_job(commit_unreported_write(cluster, append_query, session, path, query)).wait()
+    write_batches(f"{path}.lookup", 1)
     with suppress(UsageError):
-        append_query(session, path)
-    assert read_ids(path).count(1) == 1
+        append_query(session, path, query)
+    assert read_ids(path) == [1]
 
 
 APPEND_PROGRAM = """

@@ -8,13 +8,13 @@ from partita.client.errors import AmbiguousWriteError, UnknownFunctionsError
 from partita.client.job import JobClient, add_output_size
 from partita.client.new_batches import has_listings, is_new_batch, may_repeat_resumed_job
 from partita.client.planning import PlannedRequest
-from partita.client.repeated_rows import repeats_appended_rows
+from partita.client.repeated_rows import find_common_paths, find_older_paths, repeats_appended_rows
 from partita.client.request import JobRequest
 from partita.client.write_digests import compute_directory_digest, compute_query_digest
 from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, UsageError
-from partita.model.job import AppliedWrite, JobSpec, WriteIdentity
+from partita.model.job import AppliedWrite, JobSpec, OutputManifest, WriteIdentity
 from partita.model.plan import TableSink
 from partita.model.status import JobStatus
 from partita.storage.acknowledgements import is_acknowledged, is_claimed
@@ -26,6 +26,8 @@ from partita.storage.posix import PosixStorage
 from partita.storage.submission import list_open_job_ids
 
 _CHANGED_REQUEST_REASON = "while only its input or code differs"
+_MAX_COMPARED_SCRIPT_COUNT = 20
+"""Bounds the manifests of 0.5.0 that one submission reads."""
 
 
 def find_applied_request(storage: PosixStorage, request: JobRequest, script: Script, job_id: str) -> JobStatus | None:
@@ -122,6 +124,7 @@ def find_retried_job(
             if request.may_accumulate:
                 _check_similar_write(storage, script, planned, writes)
                 _check_overlapping_append(storage, request, script, planned, writes)
+                _check_earlier_release_append(storage, request, script, planned, writes)
             return None
         job = JobClient.find(storage, job_id := job_ids[-1])
         if job and job.store.read_existing_history().state in ("failed", "expired", "cancelled"):
@@ -198,7 +201,7 @@ def _check_overlapping_append(
     planned: PlannedRequest,
     writes: Mapping[str, WriteIdentity],
 ) -> None:
-    """Raises AmbiguousWriteError if planned would repeat rows of the latest append of its query, which is unnamed.
+    """Raises AmbiguousWriteError if planned may repeat rows of the latest append of its query, which is unnamed.
 
     No record proves that a submitter has succeeded: it can be killed after its last write to storage.
     """
@@ -208,10 +211,43 @@ def _check_overlapping_append(
         return
     if request.functions and writes[job_id].request_digest != spec.request_digest:
         return  # Other code can compute other rows from the same files.
-    with open_mount(storage, spec.output_path) as location:
+    manifest = find_write_manifest(storage, request, spec.output_path, job_id)
+    if manifest and repeats_appended_rows(script, planned, manifest, find_common_paths(planned, manifest)):
+        raise AmbiguousWriteError(job_id, "it has already appended rows from some of these input files")
+
+
+def _check_earlier_release_append(
+    storage: PosixStorage,
+    request: JobRequest,
+    script: Script,
+    planned: PlannedRequest,
+    writes: Mapping[str, WriteIdentity],
+) -> None:
+    """Like _check_overlapping_append, if 0.5.0 made the latest append of the script. It did not record its input."""
+    spec = planned.spec
+    if request.overwrite or any(write.query_digest == spec.query_digest for write in writes.values()):
+        return
+    job_ids = [  # The digests of functions have changed since 0.5.0.
+        job_id
+        for job_id, write in writes.items()
+        if not write.query_digest and (request.functions or write.request_digest == spec.request_digest)
+    ]
+    for job_id in reversed(job_ids[-_MAX_COMPARED_SCRIPT_COUNT:]):
+        manifest = find_write_manifest(storage, request, spec.output_path, job_id)
+        if manifest and manifest.script == request.script:
+            older_paths = find_older_paths(planned.other_inputs, manifest.created_at)
+            if repeats_appended_rows(script, planned, manifest, older_paths):
+                raise AmbiguousWriteError(job_id, "an earlier release ran it after some input files were last modified")
+            return
+
+
+def find_write_manifest(
+    storage: PosixStorage, request: JobRequest, output_path: str, job_id: str
+) -> OutputManifest | None:
+    """Returns None if the output no longer has the manifest of job_id."""
+    with open_mount(storage, output_path) as location:
         write = get_committer(request.settings).find_write(*location, job_id)
-    if write and write.manifest and repeats_appended_rows(script, planned, write.manifest):
-        raise AmbiguousWriteError(job_id, "it has already appended the rows of some of these input files")
+    return write.manifest if write else None
 
 
 def _is_reported(job: JobClient) -> bool:

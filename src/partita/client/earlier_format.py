@@ -8,19 +8,18 @@ from typing import NamedTuple
 
 import xxhash
 
-from partita.client.applied_writes import list_applied_writes
+from partita.client.applied_writes import find_write_manifest, list_applied_writes
 from partita.client.job import JobClient
 from partita.client.new_batches import has_listings, is_new_batch
 from partita.client.planning import PlannedRequest
+from partita.client.repeated_rows import find_older_paths
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script
 from partita.model.plan import InputFile, PlannedJob
 from partita.sources.changes import find_changed_paths
 from partita.storage.commit_directory import read_commit_directory
-from partita.storage.committer import get_committer
 from partita.storage.interface import list_if_present, translate_storage_errors
 from partita.storage.layout import FORMAT_2_UNREPORTED_PREFIX, SCRATCH_DIRECTORY, UNREPORTED_PREFIX
-from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
@@ -125,13 +124,12 @@ def is_continued_by(job: JobClient, planned_job: PlannedJob) -> bool:
 
 def _read_script(storage: PosixStorage, request: JobRequest, output_path: str, job_id: str) -> str | None:
     """Returns None if the output no longer has the manifest of job_id."""
-    with open_mount(storage, output_path) as location:
-        write = get_committer(request.settings).find_write(*location, job_id)
-    return write.manifest.script if write and write.manifest else None
+    manifest = find_write_manifest(storage, request, output_path, job_id)
+    return manifest.script if manifest else None
 
 
 def _is_input_older(files: Sequence[InputFile], timestamp: float) -> bool:
-    return all(file.planned_version is None or file.planned_version.modified_ns <= timestamp * 1e9 for file in files)
+    return find_older_paths(files, timestamp) == {file.path for file in files}
 
 
 def _list_markers(storage: PosixStorage, output_path: str) -> Iterator[_Marker]:

@@ -1,33 +1,45 @@
-"""Finds out whether an append would add rows that an earlier append of its query has added."""
+"""Finds out whether an append may add rows that an earlier append of its query has added."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
+from itertools import filterfalse
 
 import duckdb
 
 from partita.client.planning import PlannedRequest
 from partita.duckdb_adapter.databases import borrow_database
-from partita.duckdb_adapter.front_end import has_clock_call, has_file_variable
 from partita.duckdb_adapter.reader_sql import format_reader_call
 from partita.duckdb_adapter.script import Script
-from partita.ir.expressions import contains_python_call
-from partita.ir.operators import Aggregate, Filter, Join, Operator, Scan, SharedScan, TopK, UnionAll, Unnest, Window
+from partita.ir.operators import Aggregate, Join, Operator, Scan, SharedScan, TopK, UnionAll, Window
 from partita.model.job import OutputManifest
 from partita.model.plan import FileVersion, InputFile, Source
 from partita.planner.planner import open_logical_plan
 
 
-def repeats_appended_rows(script: Script, planned: PlannedRequest, manifest: OutputManifest) -> bool:
-    """manifest is that of the earlier append. False if anything can select other rows of the files that both read."""
-    if planned.own_paths or has_clock_call(script) or has_file_variable(script):
+def repeats_appended_rows(
+    script: Script, planned: PlannedRequest, manifest: OutputManifest, common_paths: set[str]
+) -> bool:
+    """manifest is that of the earlier append, and common_paths are the files that both may read.
+
+    A predicate is assumed to select the same rows again, even if it reads the clock or calls a Python function.
+    """
+    if planned.own_paths or not (common_paths and any(file.row_count for file in manifest.files)):
         return False
-    common_paths = find_common_paths(planned, manifest)
-    if not (common_paths and any(file.row_count for file in manifest.files)):
-        return False
+    new_paths = {file.path for file in planned.other_inputs} - common_paths
     with open_logical_plan(script, planned.spec.settings) as (root, _, context):
         listings = dict(enumerate(context.listings))
-        return _InputComparison(listings, context.shared, common_paths).repeats_rows(root)
+        return _InputComparison(listings, context.shared, common_paths, new_paths).repeats_rows(root)
+
+
+def find_older_paths(files: Iterable[InputFile], timestamp: float) -> set[str]:
+    """Returns the paths of the files that may have had their current version at timestamp."""
+    return {
+        file.path
+        for file in files
+        if file.planned_version is None or file.planned_version.modified_ns <= timestamp * 1e9
+    }
 
 
 def find_common_paths(planned: PlannedRequest, manifest: OutputManifest) -> set[str]:
@@ -47,30 +59,30 @@ class _InputComparison:
     listings: Mapping[int, tuple[InputFile, ...]]
     shared_plans: Mapping[int, Operator]
     common_paths: set[str]
+    new_paths: set[str]
 
-    def repeats_rows(self, operator: Operator) -> bool:
-        """Whether operator returns some of the rows that it returned for the earlier append."""
-        if isinstance(operator, Filter | Join | Unnest) and self._has_python_call(operator):
-            return False  # The function can select rows by the clock or by a file.
+    def repeats_rows(self, operator: Operator, is_combined: bool = False) -> bool:
+        """Whether operator may return some of the rows that it returned for the earlier append.
+
+        is_combined means that an ancestor combines rows, so that an unchanged branch of a union may be a lookup.
+        """
+        repeats_rows = partial(self.repeats_rows, is_combined=is_combined or _combines_rows(operator))
         match operator:
             case Scan():
                 files = (file for file in self.listings[operator.source_index] if file.path in self.common_paths)
                 return any(_may_have_rows(operator.source, file.path) for file in files)
             case UnionAll() if branches := list(filter(self._list_scans, operator.branches)):
-                return any(map(self.repeats_rows, branches))
+                other_branches = list(filterfalse(repeats_rows, branches))
+                return other_branches != branches and not (is_combined and any(map(self._has_new_file, other_branches)))
             case Join() if operator.kind in ("left", "anti", "mark") or operator.asof_condition:
-                return self._is_unchanged(operator.right) and self.repeats_rows(operator.left)
-        if _combines_rows(operator) and not self._is_unchanged(operator):
-            return False
-        return all(map(self.repeats_rows, self._get_children(operator)))
+                left, right = operator.children
+                if operator.is_existence_test or self._has_new_file(left) or not self._has_new_file(right):
+                    return repeats_rows(left)  # Otherwise the right side may be the batch.
+        return all(map(repeats_rows, self._get_children(operator)))
 
-    def _is_unchanged(self, operator: Operator) -> bool:
-        """Whether operator reads no new file."""
+    def _has_new_file(self, operator: Operator) -> bool:
         scans = self._list_scans(operator)
-        return all(file.path in self.common_paths for scan in scans for file in self.listings[scan.source_index])
-
-    def _has_python_call(self, operator: Operator) -> bool:
-        return any(contains_python_call(value) for node in self._walk_plan(operator) for value in node.operands)
+        return any(file.path in self.new_paths for scan in scans for file in self.listings[scan.source_index])
 
     def _list_scans(self, operator: Operator) -> list[Scan]:
         return [node for node in self._walk_plan(operator) if isinstance(node, Scan)]
