@@ -1,11 +1,13 @@
 """An unnamed write is repeated after resume has committed it with a repaired input file."""
 
 import os
+import time
 
 import duckdb
 import pytest
 
 import partita
+from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
 from partita.storage.layout import LISTINGS_NAME
 from tests.delta.test_changed_retries import NightlyOutput
@@ -56,3 +58,22 @@ def test_next_batch_runs_with_a_repaired_lookup_file(cluster, session, path, has
     duckdb.execute(f"COPY (SELECT 8 AS id) TO '{path}.batch.parquet'")
     append_batch()
     assert read_ids(path) == [7, 8]
+
+
+@pytest.mark.parametrize("is_table", [False, True])
+def test_next_update_runs_after_resume_and_gc(cluster, session, path, is_table):
+    def add_batch():
+        output.write_query(
+            f"FROM '{path}.batch.parquet' ANTI JOIN '{path}-[0-9].parquet' USING (id) UNION ALL FROM {{own}}"
+        )
+
+    output = NightlyOutput(session, path, is_table)
+    output.add_ids([0])
+    duckdb.execute(f"COPY (SELECT 7 AS id) TO '{path}.batch.parquet'")
+    job_id = resume_after_repair(cluster, path, add_batch, has_listings=True)
+    collect_garbage(cluster.storage, time.time() + 1, retention_seconds=0)
+    with expect_refusal(job_id, "was resumed"):
+        add_batch()
+    duckdb.execute(f"COPY (SELECT 8 AS id) TO '{path}.batch.parquet'")
+    add_batch()
+    assert output.read_ids() == [0, 7, 8]

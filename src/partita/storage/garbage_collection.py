@@ -94,10 +94,12 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
         report.removed_file_count += remove_replaced_output(store, history, now)
 
 
-def _is_unreported_write(store: JobStore, history: JobHistory) -> bool:
-    """Only the listings of such a job tell its retry from the next batch."""
+def _needs_listings(store: JobStore, history: JobHistory) -> bool:
+    """Only they tell the next batch from the retry of a write that is unreported, or was resumed with other files."""
     with suppress(CorruptRecordError):  # A damaged specification must not keep the listings.
-        return history.state == "committed" and bool(store.read_spec().retry_digests) and not is_claimed(store, history)
+        if history.state == "committed" and (spec := store.read_spec()).retry_digests:
+            is_resumed_update = spec.overwrite and bool(history.get_run_options(spec).replaced_files)
+            return is_resumed_update or not is_claimed(store, history)
     return False
 
 
@@ -105,7 +107,7 @@ def _remove_job_details(store: JobStore, history: JobHistory) -> int:
     """Keep the specification, plan, decisions and status, so that the job id stays taken and its outcome known."""
     file_count = 0
     for name in store.storage.list_directory(store.record_directory):
-        if name == layout.LISTINGS_NAME and _is_unreported_write(store, history):
+        if name == layout.LISTINGS_NAME and _needs_listings(store, history):
             continue
         if name.startswith((layout.LISTINGS_NAME, layout.LOG_PREFIX)) or name.endswith(layout.TEMPORARY_SUFFIX):
             with suppress(FileNotFoundError):
