@@ -7,9 +7,11 @@ from contextlib import suppress
 
 import duckdb
 import pytest
+from msgspec.structs import replace
 
 from partita.model.errors import StorageUnavailableError
 from partita.storage.crash_points import CrashPoint
+from partita.storage.delta.publish import publish_version
 from partita.storage.posix import PosixStorage
 from tests.cli.test_interrupted_publication import workspace
 from tests.cli.test_storage_copies import write_script
@@ -70,6 +72,17 @@ def test_conflict_is_a_failure_in_a_table_that_was_replaced_by_its_copy(job, pat
     shutil.rmtree(path)
     (tmp_path / "copy").rename(path)
     assert job.publish().job_state == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an intent of 0.5.0 has no inode number")
+def test_conflict_is_a_failure_in_a_commit_that_release_0_5_began(job, path):
+    interrupt_commit(job, "link", "_delta_log")
+    TableJob("SELECT 2 AS id", path).commit()
+    history = job.store.read_history()
+    (intent,) = history.decisions
+    intent = replace(intent, table=replace(intent.table, entry_hash="", directory_inode=None))
+    outcome = publish_version(job.store, job.spec, replace(history, decisions=(intent,)))
+    assert "another writer committed it first" in outcome.message
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cache timeout starts with the creation of a file")
