@@ -17,8 +17,14 @@ the commit, and would differ from the replay after the repair.
 full refresh now writes a checkpoint after all, from which readers start. Its check ignores the files that precede the rewrite, and
 vacuum keeps the manifest that identifies the rewrite. A local full refresh waits for one more process.
 
-**Limit.** The checkpoint follows the commit. If it cannot be written, a repair still brings rows back, as it can after a
-rewrite by 0.5.0 or another program. The error says so if the table has a later version (`tests/known_issues/test_late_storage_changes.py`).
+**Fourth fix.** That checkpoint follows the commit, so a repair still brought rows back if it was not written. If the damaged commit
+wrote deletion vectors, the driver now writes a checkpoint of the previous version before it decides to commit, or fails the job. It
+also fails a full refresh that does not remove all files of that version, as after a repair while the tasks ran; this costs one replay.
+Removing the file with each possible vector was rejected: an entry may remove a path only once.
+
+**Limit.** Damage to another program's entry is not detected, so only the later checkpoint covers it
+(`tests/known_issues/test_late_storage_changes.py`). A repair can also bring rows back after a rewrite by 0.5.0 or another program.
+If the job ends between the earlier checkpoint and its commit, a repair must remove that checkpoint, as `verify` then reports.
 
 **Cost** (not timed). A rewrite reads up to 20 entries and manifests, and replays the log once more.
 

@@ -5,6 +5,8 @@ import os
 import shutil
 import time
 import uuid
+from functools import partial
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -13,6 +15,7 @@ from deltalake import CommitProperties, DeltaTable, Transaction, write_deltalake
 
 from partita.client.verification import verify_path
 from partita.model.errors import PlanningError, UsageError
+from partita.storage.delta import checkpoint
 from partita.storage.delta.vacuum import vacuum_table
 from tests.support.delta import TableJob, assert_table_equals
 
@@ -335,19 +338,72 @@ def test_entry_that_is_restored_after_a_full_refresh_adds_no_rows(path, intact, 
     assert_table_equals(path, query)
 
 
-def test_deletion_vector_that_is_restored_after_a_full_refresh_adds_no_rows(crawl):
+def damage_deletion_vector(crawl):
+    """Returns a function that restores the entry."""
     crawl.refresh_with_deletions()
     entry_path = crawl.table_path / f"_delta_log/{1:020}.json"
     intact_entry = entry_path.read_bytes()
     change_entry(crawl.table_path, 1, lambda entry: entry.replace(b'"offset":1', b'"offset":3'))
+    return partial(entry_path.write_bytes, intact_entry)
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_deletion_vector_that_is_restored_after_a_full_refresh_adds_no_rows(crawl, monkeypatch, has_checkpoint):
+    if not has_checkpoint:
+        monkeypatch.setattr("partita.storage.committer.write_checkpoint_if_due", lambda *_: None)
+    restore_entry = damage_deletion_vector(crawl)
     row_count = crawl.run_job(full_refresh=True).row_count
-    entry_path.write_bytes(intact_entry)
+    restore_entry()
     assert_table_equals(crawl.table_path, crawl.query)
     assert verify_path(crawl.table_path, None).problems == ()
     assert crawl.run_job().reused_row_count == row_count
     vacuum_table(crawl.table_path, 0)
     assert crawl.run_job().reused_row_count == row_count
     assert_table_equals(crawl.table_path, crawl.query)
+
+
+def test_full_refresh_fails_if_no_checkpoint_can_supersede_a_damaged_deletion_vector(crawl, monkeypatch):
+    restore_entry = damage_deletion_vector(crawl)
+    job = crawl.plan_job(full_refresh=True)
+    monkeypatch.setattr("sys.executable", shutil.which("false"))
+    with pytest.raises(PlanningError, match="cannot write the checkpoint"):
+        job.commit()
+    restore_entry()
+    assert_table_equals(crawl.table_path, crawl.query)
+
+
+def test_full_refresh_fails_if_the_entry_is_restored_after_planning(crawl):
+    restore_entry = damage_deletion_vector(crawl)
+    crawl.plan_job(f"FROM ({crawl.query}) LIMIT 0", append=True).commit()
+    job = crawl.plan_job(full_refresh=True)
+    restore_entry()
+    with pytest.raises(PlanningError, match="changed after planning"):
+        job.commit()
+    assert_table_equals(crawl.table_path, crawl.query)
+
+
+@pytest.mark.parametrize("damaged_file", ["entry", "checkpoint"])
+def test_no_checkpoint_is_published_from_a_damaged_local_copy(path, monkeypatch, damaged_file):
+    class DamagedCopy:
+        def __init__(self, table_path, version, **_):
+            self.path, self.version = Path(table_path), version
+
+        def create_checkpoint(self):
+            DeltaTable(self.path).create_checkpoint()
+            change_checkpoint(self.path, self.version, "add", change_file_path)
+
+    def write_damaged_bytes(file_path, content, write_bytes=Path.write_bytes):
+        write_bytes(file_path, content.replace(b'"txn"', b'"txm"'))
+
+    append_days(path)
+    if damaged_file == "entry":
+        monkeypatch.setattr(Path, "write_bytes", write_damaged_bytes)
+    else:
+        monkeypatch.setattr("deltalake.DeltaTable", DamagedCopy)
+    monkeypatch.setattr("sys.argv", ["checkpoint", str(path.parent), str(path), "2", "0"])
+    with pytest.raises(PlanningError, match="local copy"):
+        checkpoint.main()
+    assert not list(path.glob("_delta_log/*checkpoint*"))
 
 
 def test_entry_of_another_program_that_is_restored_after_a_full_refresh_adds_no_rows(path):

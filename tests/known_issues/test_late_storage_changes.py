@@ -1,26 +1,24 @@
 """Files that change after the last check of them."""
 
+import pyarrow as pa
 import pytest
+from deltalake import write_deltalake
 
 from partita.storage.cleanup import empty_trash
-from tests.delta.conftest import Crawl
 from tests.delta.test_log_damage import change_entry
 from tests.sources.test_replaced_files import refresh_table, submit_query
-from tests.support.delta import assert_table_equals
+from tests.support.delta import TableJob, assert_table_equals
 from tests.support.in_process_cluster import InProcessCluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the damaged entry identifies the deletion vector")
-def test_entry_that_is_restored_after_a_full_refresh_without_a_checkpoint_adds_no_rows(tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another program's entry has no checksum")
+def test_foreign_entry_that_is_restored_after_a_full_refresh_without_a_checkpoint_adds_no_rows(tmp_path, monkeypatch):
     monkeypatch.setattr("partita.storage.committer.write_checkpoint_if_due", lambda *_: None)
-    crawl = Crawl(tmp_path)
-    crawl.refresh_with_deletions()
-    entry_path = crawl.table_path / f"_delta_log/{1:020}.json"
-    intact_entry = entry_path.read_bytes()
-    change_entry(crawl.table_path, 1, lambda entry: entry.replace(b'"offset":1', b'"offset":3'))
-    crawl.run_job(full_refresh=True)
-    entry_path.write_bytes(intact_entry)
-    assert_table_equals(crawl.table_path, crawl.query)
+    write_deltalake(path := tmp_path / "table", pa.table({"id": [1]}))
+    change_entry(path, 0, lambda entry: entry.replace(b'"add"', b'"ade"'))
+    TableJob("SELECT 2::BIGINT AS id", path, full_refresh=True).commit()
+    change_entry(path, 0, lambda entry: entry.replace(b'"ade"', b'"add"'))
+    assert_table_equals(path, "SELECT 2 AS id")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="removing a hard link sets the file's change time")

@@ -34,6 +34,7 @@ from partita.storage.crash_points import CrashPoint
 from partita.storage.delta import publish as delta
 from partita.storage.delta.checkpoint import write_checkpoint_if_due
 from partita.storage.delta.entry import arrange_version, name_table_file
+from partita.storage.delta.full_refresh import prepare_full_refresh
 from partita.storage.delta.identity import find_applied_write, list_table_writes
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -138,6 +139,8 @@ def stage_output(
         return intent
     staging = create_staging_directory(store, epoch, spec.overwrite, has_link_permit=False)
     content = get_committer(spec.settings).arrange_files(result, staging.commit_id)
+    if isinstance(plan.sink, TableSink) and spec.settings.table and spec.settings.table.full_refresh:
+        prepare_full_refresh(store.storage, plan.sink, snapshots)
     return stage_directory(store, staging, result, content, ())
 
 

@@ -4,6 +4,7 @@ The driver runs this module as a process, with the storage directory, the table'
 arguments, because a checkpoint takes memory and time in proportion to the table.
 """
 
+import dataclasses
 import logging
 import subprocess
 import sys
@@ -12,14 +13,15 @@ from pathlib import Path
 
 from partita.model import thresholds
 from partita.storage.delta import log
-from partita.storage.delta.log_check import check_log
-from partita.storage.delta.snapshot import read_snapshot
+from partita.storage.delta.log_check import check_log, matches_replay
+from partita.storage.delta.snapshot import DamagedLogError, read_snapshot
 from partita.storage.interface import Storage
 from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.posix import PosixStorage
 
 _MAX_ENTRY_COUNT = 10
 _POINTER_NAME = "_last_checkpoint"
+_DAMAGED_ENTRY_OPTION = "--allow-damaged-entry"
 _logger = logging.getLogger(__name__)
 
 
@@ -30,11 +32,19 @@ def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, uma
     """
     try:
         if _is_checkpoint_due(storage, table_path, version, 1 if is_full_refresh else _MAX_ENTRY_COUNT):
-            arguments = (storage.resolve_path(""), table_path, str(version), str(umask))
-            subprocess.run([sys.executable, "-Pm", __name__, *arguments], capture_output=True, text=True, check=True)
+            run_checkpoint_process(storage, table_path, version, umask)
     except (OSError, subprocess.CalledProcessError) as error:
         reason = error.stderr if isinstance(error, subprocess.CalledProcessError) else str(error)
         _logger.warning("checkpoint not written", extra={"table_path": table_path, "reason": reason})
+
+
+def run_checkpoint_process(
+    storage: Storage, table_path: str, version: int, umask: int, *, allows_damaged_entry: bool = False
+) -> None:
+    """Raises CalledProcessError and OSError."""
+    arguments = [storage.resolve_path(""), table_path, str(version), str(umask)]
+    arguments += [_DAMAGED_ENTRY_OPTION] if allows_damaged_entry else []
+    subprocess.run([sys.executable, "-Pm", __name__, *arguments], capture_output=True, text=True, check=True)
 
 
 def _is_checkpoint_due(storage: Storage, table_path: str, version: int, max_entry_count: int) -> bool:
@@ -45,19 +55,24 @@ def _is_checkpoint_due(storage: Storage, table_path: str, version: int, max_entr
     return sum(storage.get_info(path).size_bytes for path in paths) > thresholds.MAX_REPLAYED_LOG_BYTES
 
 
-def _write_checkpoint(table: Storage, version: int, umask: int) -> None:
+def _write_checkpoint(table: Storage, version: int, umask: int, allows_damaged_entry: bool) -> None:
     """deltalake does not fsync, so it works on a local copy of the log since the previous checkpoint."""
     from deltalake import DeltaTable
 
     listing = log.list_log(table, "")
     previous_version = log.find_checkpoint_version(table, listing, version - 1)
-    check_log(table, read_snapshot(table, "", version), version, is_recent_only=True)  # It would inherit the damage.
+    snapshot = read_snapshot(table, "", version)  # The checkpoint inherits its damage.
+    check_log(table, snapshot, version, is_recent_only=True, is_full_refresh=allows_damaged_entry)
     entry_paths = [log.get_entry_path("", item) for item in range(previous_version + 1, version + 1)]
     with tempfile.TemporaryDirectory() as table_copy:
         Path(table_copy, log.LOG_DIRECTORY).mkdir()
         for path in (*listing.checkpoints.get(previous_version, ()), *entry_paths):
             Path(table_copy, path).write_bytes(table.read_file(path))
+        if dataclasses.replace(read_snapshot(PosixStorage(table_copy), "", version), path=snapshot.path) != snapshot:
+            raise DamagedLogError(f"the local copy of the log of {snapshot.path} differs from the checked log")
         DeltaTable(table_copy, version, without_files=True).create_checkpoint()
+        if not matches_replay(read_snapshot(PosixStorage(table_copy), "", version), snapshot):
+            raise DamagedLogError(f"the checkpoint in the local copy of {snapshot.path} does not match the log")
         for name in (f"{version:020}.checkpoint.parquet", _POINTER_NAME):
             path = f"{log.LOG_DIRECTORY}/{name}"
             temporary_path = f"{log.LOG_DIRECTORY}/.{table.generate_token()}{TEMPORARY_SUFFIX}"
@@ -68,9 +83,9 @@ def _write_checkpoint(table: Storage, version: int, umask: int) -> None:
 
 
 def main() -> None:
-    storage_directory, table_path, version, umask = sys.argv[1:]
+    storage_directory, table_path, version, umask, *options = sys.argv[1:]
     with PosixStorage(storage_directory).open_directory(table_path) as table:
-        _write_checkpoint(table, int(version), int(umask))
+        _write_checkpoint(table, int(version), int(umask), _DAMAGED_ENTRY_OPTION in options)
 
 
 if __name__ == "__main__":

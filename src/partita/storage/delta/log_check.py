@@ -71,6 +71,14 @@ def list_hidden_files(table: Storage, snapshot: TableSnapshot) -> Iterator[Table
                 yield TableFile(path, file.size_bytes, 0)
 
 
+def may_replay_damaged_vector(table: Storage, snapshot: TableSnapshot) -> bool:
+    """Whether a damaged entry after the last checkpoint belongs to a commit that wrote deletion vectors."""
+    first_version = log.find_checkpoint_version(table, log.list_log(table, ""), snapshot.version) + 1
+    commits = _list_damaged_commits(table, snapshot, first_version)
+    manifests = filter(None, (find_output_manifest(table, log.get_commit_directory(*commit)) for commit in commits))
+    return any(file.path.startswith("deletion_vector_") for manifest in manifests for file in manifest.files)
+
+
 def _is_rewrite(table: Storage, version: int) -> bool:
     manifest = log.read_version_manifest(table, "", version)
     return bool(manifest and manifest.table and manifest.table.change.operation == "rewrite")
@@ -126,21 +134,24 @@ def _check_checkpoint(table: Storage, snapshot: TableSnapshot) -> Iterator[_Dama
         if set(range(base_version + 1, version + 1)) <= set(listing.versions):
             with suppress(FileNotFoundError, DamagedLogError):  # A log cleanup, or damage that snapshot does not use.
                 replayed = read_snapshot(table, "", snapshot.version, max_checkpoint_version=base_version)
-                if _matches_replay(snapshot, replayed):
+                if matches_replay(snapshot, replayed):
                     return
                 is_damaged = True
-                if _is_rewrite(table, version):  # It has not removed the files of an entry that was repaired later.
-                    paths = {file.log_path for file in read_snapshot(table, "", version - 1).files}
+                # A rewrite has not removed the files of an entry that was repaired later.
+                adjacent_versions = range(version, min(version + 1, snapshot.version) + 1)
+                for rewrite_version in (item for item in adjacent_versions if _is_rewrite(table, item)):
+                    replaced = read_snapshot(table, "", rewrite_version - 1, max_checkpoint_version=base_version)
+                    paths = {file.log_path for file in replaced.files}
                     paths -= {file.log_path for file in snapshot.files}
                     files = tuple(file for file in replayed.files if file.log_path not in paths)
-                    if _matches_replay(snapshot, dataclasses.replace(replayed, files=files)):
+                    if matches_replay(snapshot, dataclasses.replace(replayed, files=files)):
                         return
     if is_damaged:
         description = f"{listing.checkpoints[version][0]}: does not match the entries that it summarizes"
         yield _Damage(version, description, _CHECKPOINT_REMEDY)
 
 
-def _matches_replay(snapshot: TableSnapshot, replayed: TableSnapshot) -> bool:
+def matches_replay(snapshot: TableSnapshot, replayed: TableSnapshot) -> bool:
     """A checkpoint may omit statistics and expired txn actions."""
     row_counts = {file.log_path: file.row_count for file in replayed.files if file.row_count}
     differing_app_ids = {app_id for app_id, _ in snapshot.transactions.items() - replayed.transactions.items()}

@@ -106,11 +106,12 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
     for commit_id, state in states.items():
         kept_directories.add(f"{table_path}/{log.get_commit_directory(state.change.version, commit_id)}")
     # After log cleanup, only the manifest names the job of such a version, which its retry must not apply again.
-    # The check of the last checkpoint needs the manifest of its version.
+    # The check of the last checkpoint needs the manifests of its version and of the next one.
+    checked_versions = (max(checkpoints), max(checkpoints) + 1) if checkpoints else ()
     kept_directories.update(
         f"{table_path}/{log.get_commit_directory(version, commit_id)}"
         for version, commit_id in log.parse_commit_directories(directory_names, latest.version)
-        if version not in latest.permanent_txn_versions or version == max(checkpoints, default=-1)
+        if version not in latest.permanent_txn_versions or version in checked_versions
     )
     needed_paths |= {f"{directory}/{OUTPUT_MANIFEST_NAME}" for directory in kept_directories}
     paths = {
