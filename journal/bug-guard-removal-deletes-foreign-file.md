@@ -10,6 +10,7 @@
 
 **Test.** `tests/storage/test_changes_during_replacement.py`.
 
-**Known issue.** A tester of this fix (a model) found that a marker with another program's file stays too, so a glob
-over its parent is refused once the output is removed (`tests/known_issues/test_leftover_markers.py`). No fix was tried.
-This fix stays, because the old bug was worse.
+**Later.** A tester of this fix (a model) found that a marker with another program's file stayed too, so a glob over its parent
+was refused once the output was removed. Such a marker is now renamed to `.partita-finished-*`. The listing also took the
+marker's first entry for the output's name, so that file could make a glob omit an output during its replacement. It now skips
+files. Tests: `tests/sources/test_foreign_marker_files.py`.

@@ -190,7 +190,7 @@ def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries
     for marker in entries.replacement_markers:
         if marker.endswith(tuple(map(format_marker_suffix, entries.directory_names))):
             continue
-        outputs = list(_open_directory(directory + marker) or ())
+        outputs = [entry for entry in _open_directory(directory + marker) or () if not entry.is_file()]
         members = list(_open_directory(outputs[0].path) or ()) if outputs else []
         # Once the new output is published, the marker may be partly removed.
         if not outputs or revalidate_entry(output_path := directory + outputs[0].name):

@@ -48,6 +48,8 @@ COMMIT_DIRECTORY_PREFIX = f"{LOCAL_STORAGE_PREFIX}commit-"
 
 REPLACEMENT_MARKER_PREFIX = ".partita-replacing-"
 """Of a directory beside an output that --overwrite replaces. It has directories for the output and its members."""
+FINISHED_MARKER_PREFIX = ".partita-finished-"
+"""Of such a marker after its overwrite, if it holds another program's files."""
 REPLACEMENT_GUARD_INFIX = ".partita-guard-"
 """In the name of a visible directory beside such an output, on whose invalid file the globs of other programs fail."""
 REPLACEMENT_GUARD_NAME = "part-00000-the-output-beside-this-directory-is-being-replaced_train.parquet"

@@ -198,6 +198,10 @@ def _remove_marker_directory(storage: Storage, path: str) -> None:
         except OSError as error:
             if error.errno != errno.ENOTEMPTY:
                 raise
+    parent_path, name = posixpath.split(path)
+    if name.startswith(layout.REPLACEMENT_MARKER_PREFIX):  # Readers would take it for an unfinished overwrite.
+        with suppress(FileNotFoundError):
+            storage.rename(path, posixpath.join(parent_path, layout.FINISHED_MARKER_PREFIX + storage.generate_token()))
 
 
 def _release_markers(storage: Storage, output_path: str, commit_id: str) -> None:

@@ -1,4 +1,4 @@
-"""A committed overwrite keeps a marker directory that holds another program's file."""
+"""Another program puts a file in the marker directory of an overwrite."""
 
 import shutil
 
@@ -12,7 +12,6 @@ from tests.storage.test_changes_during_replacement import overwrite_after_callba
 __all__ = ["cluster"]
 
 
-@pytest.mark.xfail(strict=True, raises=ReplacedInputError, reason="the marker is taken for an unfinished overwrite")
 def test_glob_is_read_after_the_removal_of_an_output_whose_marker_holds_another_file(cluster, tmp_path):
     def write_marker_file():
         (marker_path,) = output_path.parent.glob(f"{layout.REPLACEMENT_MARKER_PREFIX}*")
@@ -23,3 +22,15 @@ def test_glob_is_read_after_the_removal_of_an_output_whose_marker_holds_another_
     overwrite_after_callback(cluster.storage, output_path, write_marker_file)
     shutil.rmtree(output_path)
     assert read_rows(cluster, "FROM 'clean/*/*.parquet'") == [(1,)]
+    assert len(list(output_path.parent.glob("*/.DS_Store"))) == 1
+
+
+def test_other_files_in_a_marker_do_not_hide_an_absent_output(cluster, tmp_path):
+    write_output(cluster, "SELECT 1 AS id", "clean/day-1")
+    marker_path = tmp_path / f"clean/{layout.REPLACEMENT_MARKER_PREFIX}0{layout.format_marker_suffix('day-2')}"
+    marker_path.mkdir()
+    for index in range(200):  # One of them is listed first, whether the order is by creation, name or hash.
+        (marker_path / f".file-{index}").touch()
+        (marker_path / "day-2").mkdir(exist_ok=True)
+    with pytest.raises(ReplacedInputError, match="day-2"):
+        read_rows(cluster, "FROM 'clean/day-*/*.parquet'")
