@@ -1,7 +1,6 @@
 """Inputs that are not yet read as they should be."""
 
 import itertools
-import os
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -19,7 +18,6 @@ from tests.state.test_input_metadata_changes import (
     write_file,
     write_files,
 )
-from tests.state.test_replaced_inodes import set_file_system
 from tests.support.in_process_cluster import InProcessCluster
 
 
@@ -120,17 +118,3 @@ def test_nightly_job_does_not_read_its_own_output_after_all_its_inputs_were_remo
             raise
     else:
         assert read_rows("FROM 'clean.parquet/*.parquet'") == [(200,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A task compares only the inode numbers of its splits")
-def test_replacement_of_a_sampled_csv_file_after_its_scan_keeps_the_date_format(tmp_path, monkeypatch):
-    set_file_system(monkeypatch, "ext4")
-    for name, day in (("a.csv", "13/01/2020"), ("b.csv", "02/03/2020"), ("new", "01/13/2020")):
-        Path(name).write_text(f"id,day\n1,{day}\n")
-        os.utime(name, ns=(1, 1))
-    cluster, query = InProcessCluster(tmp_path / "storage", seed=1), "FROM '*.csv'"  # This seed scans a.csv first.
-    job, expected = submit_query(cluster, query), read_rows(query)
-    change_before_reads(monkeypatch, cluster, lambda: os.rename("new", "a.csv"), [1])
-    with suppress_changed_input_error():
-        cluster.run_job(job)
-        assert read_rows() == expected

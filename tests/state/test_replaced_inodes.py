@@ -110,6 +110,33 @@ def test_retry_of_an_interrupted_local_run_reads_equal_copies(tmp_path, query):
     assert read_rows() == read_rows(query)
 
 
+def test_resume_of_a_running_job_accepts_no_replacement_until_the_job_has_failed(tmp_path, query):
+    cluster = InProcessCluster(tmp_path / "storage")
+    job = submit_query(cluster, query)
+    replace_files_with_copies()
+    job.resume()
+    with pytest.raises(PermanentTaskError, match=REPLACEMENT_ERROR):
+        cluster.run_job(job)
+    job.resume()
+    cluster.run_job(job)
+    assert read_rows() == read_rows(query)
+
+
+@pytest.mark.parametrize(("condition", "read_index"), [("true", 1), ("part = 'b'", 0)])
+def test_replacement_of_a_sampled_csv_file_fails_the_scans_of_others(tmp_path, monkeypatch, condition, read_index):
+    monkeypatch.chdir(tmp_path)
+    set_file_system(monkeypatch, "ext4")
+    for name, day in (("part=a/0.csv", "13/01/2020"), ("part=b/0.csv", "02/03/2020"), ("new", "01/13/2020")):
+        Path(name).parent.mkdir(exist_ok=True)
+        Path(name).write_text(f"id,day\n1,{day}\n")
+        os.utime(name, ns=(1, 1))
+    cluster = InProcessCluster(tmp_path / "storage", seed=1)  # This seed scans part=a first.
+    job = submit_query(cluster, f"SELECT id, day FROM 'part=*/*.csv' WHERE {condition}")
+    change_before_reads(monkeypatch, cluster, lambda: os.rename("new", "part=a/0.csv"), [read_index])
+    with pytest.raises(PermanentTaskError, match=f"part=a/0.csv {REPLACEMENT_ERROR}"):
+        cluster.run_job(job)
+
+
 def assert_resume_is_refused(cluster, job, reason):
     with pytest.raises(PermanentTaskError, match=REPLACEMENT_ERROR):
         cluster.run_job(job)

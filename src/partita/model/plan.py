@@ -172,6 +172,8 @@ class Source(Record, frozen=True):
     """The CSV or JSON files from which DuckDB detects the schema of the whole listing."""
     schema_versions: dict[str, FileVersion] = {}
     """The planned version of each of schema_paths."""
+    schema_inodes: dict[str, tuple[int, int]] = {}
+    """The inode numbers of each of schema_paths and of its directory, from the time of the listing."""
     schema_digest: str = ""
     """Of schema_paths in order, with their statuses. They decide how all files read, so another one prevents reuse."""
     has_detected_types: bool = True

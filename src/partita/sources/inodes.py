@@ -3,10 +3,12 @@
 import functools
 import os
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from partita.model.plan import FileStatus
 from partita.storage.file_systems import Mount, find_mount, is_on_same_mount, read_mount_table
+from partita.storage.interface import translate_storage_errors
 
 
 def is_replaced(path: str, inode: int, expected_inode: int, directory_inode: int, storage_path: str) -> bool:
@@ -30,6 +32,14 @@ def get_directory_inode(path: str, directories: Mapping[str, FileStatus]) -> int
     directory = os.path.dirname(path)
     status = directories.get(directory) or directories.get(str(Path(directory)))
     return status.inode if status else 0
+
+
+@translate_storage_errors()
+def read_directory_inode(path: str) -> int:
+    """Returns the inode number of the parent of path, or 0 if that is missing."""
+    with suppress(FileNotFoundError):
+        return os.stat(os.path.dirname(path)).st_ino
+    return 0
 
 
 @functools.lru_cache(maxsize=1024)

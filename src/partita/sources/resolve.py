@@ -24,6 +24,7 @@ from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.engine_listing import list_engine_matches
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
+from partita.sources.inodes import read_directory_inode
 from partita.sources.input_files import ANY_FORMAT, Listing, build_no_match_error, list_input_files
 from partita.sources.listing import GLOB_CHARACTER, make_absolute
 from partita.sources.manifests import count_excess_bucket_rows, find_common_bucketing
@@ -82,6 +83,7 @@ def resolve_source(
         column_expressions=schema.column_expressions,
         schema_paths=schema_paths,
         schema_versions={path: status.version for path, status in schema_statuses},
+        schema_inodes={path: (status.inode, read_directory_inode(path)) for path, status in schema_statuses},
         schema_digest=xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(schema_statuses)),
         has_detected_types="columns" not in options,
         call=SourceCall(function_name, tuple(map(make_absolute, paths)), options, _hash_paths(absolute_paths)),

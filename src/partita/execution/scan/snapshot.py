@@ -1,7 +1,7 @@
 """Checks that an input file is still the version that the job's snapshot has recorded."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import TypeVar
@@ -56,22 +56,21 @@ def verify_unchanged(
     versions: Sequence[tuple[str, FileVersion]],
     context: TaskContext,
     max_directory_entry_count: int = 0,
-    snapshots: Sequence[FileSnapshot] = (),
+    inodes: Mapping[str, tuple[int, int]] | None = None,
 ) -> None:
     """Called after the last read, because a file may be rewritten while a task reads it.
 
-    snapshots give the inode numbers of files in versions.
+    inodes has the expected inode numbers of files in versions and of their directories.
     """
     if not versions:
         return
     with translate_input_errors(versions[0][0], context):
         statuses = read_file_statuses([path for path, _ in versions], max_directory_entry_count)
-    snapshots_by_path = {snapshot.path: snapshot for snapshot in snapshots}
     for (path, version), status in zip(versions, statuses, strict=True):
         with translate_input_errors(path, context):
             _check_version(path, version, status.version if status else read_file_version(path))
-            if status and (snapshot := snapshots_by_path.get(path)):
-                check_inode(path, status.inode, snapshot.inode, snapshot.directory_inode, context)
+            if status and inodes and path in inodes:
+                check_inode(path, status.inode, *inodes[path], context)
 
 
 def check_inode(path: str, inode: int, expected_inode: int, directory_inode: int, context: TaskContext) -> None:
