@@ -18,5 +18,7 @@ The manifest would have to store real paths, and 0.5.0 could not read an output 
 For 20,000 local files these took 0.16 s and 0.10 s (single runs). A hung mount adds 10 to 20 s to each listing.
 
 **Changed check.** The test of an unavailable mount asserted that `lstat` is not called. It now blocks that call, for both names.
+An unrelated match with an input's size, modification time and footer is now refused too. The expected failure of the nightly job wrote
+such a file, and so passed by accident; its second file now has a time of its own.
 
 **Tests.** `test_output_derived_from_*` and the two after them in `tests/sources/test_omitted_files.py`.

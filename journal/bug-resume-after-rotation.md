@@ -13,6 +13,7 @@
 
 **Regression of the inode check,** from the same tester. The retry of a killed local run failed once on an equal copy, because only
 a new run records inode numbers. That retry now starts a new run. `partita resume` of a job that is still running does not.
+That was reproduced and left: `resume` changes nothing in a running job, which fails with the usual error, and a second `resume` commits the right rows.
 
 **Cost.** A restored copy needs a new job wherever a repaired file does, such as beside a new match or among the sampled CSV files. So
 `test_replaced_inodes.py` no longer expects `resume` to accept those two cases. `resume` reads all statuses three times. Not timed.

@@ -31,9 +31,12 @@ the comparison alone, between two MooseFS mounts. The other file systems in the 
 **Cost of the fix.** An equal copy that is renamed over an input file now fails the job, so `test_metadata_changes_repeat_no_read` lost that
 case. `test_incomparable_inodes_repeat_no_read` keeps it where inode numbers prove nothing.
 
-**Still open.** A rewrite in place, a new file that gets the freed inode number, and a replaced directory. Reading the code (a model) found
-another: every task detects the dialect in the sampled CSV files, but compares only their versions. A replacement after that file's own scan swapped
-day and month in another file. A fix needs their inode numbers in the stored plan, and was not tried.
+**Still open.** A rewrite in place, a new file that gets the freed inode number, and a replaced directory.
+
+**Failed attempt with birth times.** ext4 gives a recreated file the freed inode number and a new birth time. A prototype failed a scan if that time
+followed the snapshot's change time, and so detected the recreation. But every `resume` of equal copies failed again, because only another
+version or inode number renews a snapshot. That would break the repair of a file by `rm` and `cp -p`, so it was undone. A full fix needs birth
+times in the listing and the resumption, and `statx`, which Python lacks.
 
 **Cost of the revert.** A rewrite during the scan goes unnoticed again. That is much rarer than a `chmod` or a hard link.
 

@@ -111,6 +111,7 @@ def test_nightly_job_does_not_read_its_own_output_after_all_its_inputs_were_remo
     cluster.run_request(JobRequest(script, JobSettings()))
     Path("night-1.parquet").unlink()
     write_file("night-2.parquet", 200)
+    Path("night-2.parquet").touch()  # With equal size, time and footer, it would count as the renamed input.
     try:
         cluster.run_request(JobRequest(script, JobSettings(), overwrite=True))
     except PlanningError as error:
