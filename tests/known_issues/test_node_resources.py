@@ -1,8 +1,10 @@
-"""Nodes that lack free space, file descriptors or a readable epoch record."""
+"""Nodes that lack free space or a readable epoch record."""
 
+import errno
 import time
 from contextlib import suppress
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -13,6 +15,7 @@ from partita.model.errors import StorageUnavailableError
 from partita.model.job import EpochRecord
 from partita.storage.cluster import claim_epoch
 from partita.storage.mount import initialize_storage
+from partita.storage.reserve import write_reserved_decisions
 from tests.support.cluster import Cluster, wait_until
 
 
@@ -28,6 +31,15 @@ def test_fifth_epoch_is_claimed_on_a_full_file_system(small_mount, tmp_path):
                 file.write(bytes(2 << 20))
             record = EpochRecord(epoch, "driver", "127.0.0.1", 34000)
             assert claim_epoch(cluster.storage, record) == record
+
+
+@pytest.mark.xfail(strict=True, raises=StorageUnavailableError, reason="overwriting a reserved block needs a free one")
+def test_epoch_is_claimed_on_a_full_file_system_that_copies_on_write(tmp_path):
+    storage = initialize_storage(tmp_path / "storage")
+    write_reserved_decisions(storage)
+    record = EpochRecord(1, "driver", "127.0.0.1", 34000)
+    with patch("os.write", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+        assert claim_epoch(storage, record) == record
 
 
 @pytest.mark.xfail(strict=True, raises=background_cluster.ClusterStartError, reason="one read exhausts the timeout")

@@ -1,10 +1,14 @@
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from partita.model.errors import StorageUnavailableError, UsageError
+from partita.client.discovery import open_storage
+from partita.client.job import JobClient
+from partita.model.errors import JobNotFoundError, StorageUnavailableError, UsageError
 from partita.storage import mount, mount_points
 from partita.storage.mount import initialize_storage, probe_mount
+from tests.support.jobs import create_job
 
 ROOT_MOUNT = b"/dev/sda / ext4 rw 0 0\n"
 
@@ -26,6 +30,19 @@ def test_nothing_is_created_below_an_unmounted_mount_point(tmp_path, monkeypatch
         initialize_storage(mount_point / storage_name)
     assert list(mount_point.iterdir()) == []
     assert Path(initialize_storage(mount_point / storage_name).directory, "jobs").is_dir()
+
+
+def test_mount_that_is_lost_before_the_job_is_read_is_an_outage(small_mount, tmp_path):
+    storage = open_storage(initialize_storage(small_mount / "storage").directory)
+    create_job(storage, "job", tmp_path / "output")
+    with pytest.raises(JobNotFoundError):
+        JobClient.open(storage, "misspelled")
+    subprocess.run(["umount", small_mount], check=True)
+    try:
+        with pytest.raises(StorageUnavailableError, match="is not mounted"):
+            JobClient.open(storage, "job")
+    finally:
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", small_mount], check=True)
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,7 @@ from partita.model.version import RESULT_VERSION
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
+from partita.storage.mount_points import check_mounted
 from partita.storage.records import (
     RECOMPUTABLE_RECORD_ERRORS,
     Value,
@@ -92,11 +93,12 @@ class JobStore:
     def read_spec(self) -> JobSpec:
         """Raises JobNotFoundError."""
         try:
-            with self.storage.open_directory(layout.JOBS_DIRECTORY) as directory:
+            with self.storage.open_directory(layout.JOBS_DIRECTORY) as directory, suppress(FileNotFoundError):
                 directory.revalidate(self.job_id)
                 return self._decode_spec(directory.read_file(f"{self.job_id}/{layout.SPEC_NAME}"))
         except FileNotFoundError:
-            raise JobNotFoundError(self.job_id) from None
+            check_mounted(self.storage.resolve_path(layout.JOBS_DIRECTORY))
+        raise JobNotFoundError(self.job_id)
 
     def read_plan(self) -> Plan:
         """Raises MigrationError for a job of an earlier release, until commit_migrated_job."""
