@@ -8,7 +8,9 @@
 point without its mount, it reports an outage. `wait` therefore retries for 60 s, and `run` for 5 s.
 
 **Limits.** A machine that has never seen the mount, and lacks it in `/etc/fstab`, has no evidence. A client there still exits with 2,
-and a first driver still creates the directory: both cases equal a path on the local disk in every observable respect. A mount that
-disappears between the opening of the directory and the read of the job still gives "no job has the id".
+and a first driver still creates the directory: both cases equal a path on the local disk in every observable respect.
 
-**Test.** `tests/faults/test_client_deadlines.py`
+**Later fix.** A mount that disappeared between the opening of the directory and the read of the job gave "no job has the id".
+`JobStore.read_spec` now checks the mount if the `jobs` directory itself is missing, which adds no call to any other read.
+
+**Test.** `tests/faults/test_client_deadlines.py` and `tests/storage/test_mount_points.py`. `tests/known_issues/test_remounts.py` shows the limit.

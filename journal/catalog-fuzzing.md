@@ -30,6 +30,8 @@ and are called seldom or never. Collation functions count as one. Internal funct
 - **The oracle has bugs too.** A `SEMI JOIN` written by the user reaches the IEJoin fault in plain DuckDB, and Partita's
   answer is the right one. Raising `merge_join_threshold` was a wrong guess: a semi join on two inequalities still uses
   IEJoin. A mismatch is now arbitrated without the optimizer, and with `nested_loop_join_threshold` raised.
+  Seeds 98500256 and 97310094 are this fault: the input files hold the NULLs that Partita returns and DuckDB replaces.
+  Of 76 phrasings aimed at gaps in the printer's workaround, DuckDB answered 7 wrongly and Partita none.
 
 ## Its power
 
