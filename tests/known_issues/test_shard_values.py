@@ -64,8 +64,9 @@ def test_unordered_windows_of_a_scan_are_independent_of_the_task_count(tmp_path,
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the right side has no sort key after the time")
-def test_asof_ties_are_independent_of_the_task_count(tmp_path):
-    join = "pages a ASOF JOIN pages b ON a.host = b.host AND a.score > b.score"
+@pytest.mark.parametrize(("right", "time"), [(RELATIONS["union"], "b.score"), ("pages", "b.score + 1")])
+def test_asof_ties_are_independent_of_the_task_count(tmp_path, right, time):
+    join = f"pages a ASOF JOIN {right} b ON a.host = b.host AND a.score > {time}"
     assert_independent_of_task_count(tmp_path, f"SELECT a.id, b.id AS match_id FROM {join}")
 
 

@@ -1,6 +1,10 @@
-"""shard_count adds no sort keys to aggregates, windows and limits (journal/bug-shard-ties.md)."""
+"""shard_count orders ties in ASOF joins, but not in aggregates, windows and limits (journal/bug-shard-ties.md)."""
+
+import operator
 
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from partita.model.settings import JobSettings
@@ -42,3 +46,31 @@ def test_sharded_top_n_aggregate_runs_on_a_group_larger_than_memory(tmp_path):
     text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
     run_script(text, JobSettings(shard_count=2, late_materialization="off"), memory_limit_bytes=256 << 20)
     assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == duckdb.sql(query).fetchall()
+
+
+@pytest.mark.parametrize("bucket_count", [1, 2, 5])
+@pytest.mark.parametrize("kind", ["INNER", "LEFT"])
+@pytest.mark.parametrize("comparison", [">", ">=", "<", "<="])
+def test_asof_ties_follow_file_order(tmp_path, comparison, kind, bucket_count):
+    rows = [{"id": index, "host": index % 7 or None, "score": index % 4 or None} for index in range(600)]
+    pq.write_table(pa.Table.from_pylist(rows), path := tmp_path / "pages.parquet", row_group_size=50)
+    join = f"'{path}' a ASOF {kind} JOIN '{path}' b ON a.host = b.host AND a.score::DOUBLE {comparison} b.score"
+    settings = JobSettings(
+        bucket_count, task_size_bytes=1, broadcast_limit_bytes=None if bucket_count == 2 else 0, shard_count=3
+    )
+    script = f"COPY (SELECT a.id, b.id AS match_id FROM {join}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(script, settings, seed=bucket_count)
+
+    def find_match_id(left):
+        compare_scores = {">": operator.gt, ">=": operator.ge, "<": operator.lt, "<=": operator.le}[comparison]
+        candidates = [
+            (right["score"], right["id"])
+            for right in rows
+            if None not in (*left.values(), *right.values())
+            if left["host"] == right["host"] and compare_scores(left["score"], right["score"])
+        ]
+        return (max if ">" in comparison else min)(candidates, default=(None, None))[1]
+
+    matches = [(row["id"], find_match_id(row)) for row in rows]
+    expected = [match for match in matches if kind == "LEFT" or match[1] is not None]
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet' ORDER BY id").fetchall() == expected

@@ -2,14 +2,15 @@
 
 from dataclasses import replace
 
+from partita.duckdb_adapter.function_properties import can_fail
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.duckdb_adapter.order_inheritance import (
     inherit_window_orders,
     order_aggregate_calls,
 )
-from partita.ir.context import PlanContext
-from partita.ir.expressions import SortKey
-from partita.ir.operators import Aggregate, Operator, Output, TopK, Window, transform_bottom_up
+from partita.ir.context import Definitions, PlanContext
+from partita.ir.expressions import Call, SortKey
+from partita.ir.operators import Aggregate, Join, Operator, Output, TopK, Window, transform_bottom_up
 from partita.ir.positions import add_row_id, add_source_order
 from partita.model.plan import POSITION_COLUMN
 
@@ -20,6 +21,8 @@ def break_ties(root: Operator, context: PlanContext) -> Operator:
 
 
 def _break_ties(operator: Operator, context: PlanContext) -> Operator:
+    if isinstance(operator, Join) and context.settings.shard_count:
+        return _break_asof_ties(operator, context)
     if not isinstance(operator, TopK | Output | Window | Aggregate):
         return operator
     child, orders = add_source_order(operator.child, context)
@@ -36,6 +39,23 @@ def _break_ties(operator: Operator, context: PlanContext) -> Operator:
         case Output(orders=()):
             return operator
     return replace(operator, child=child, orders=operator.orders + orders)
+
+
+def _break_asof_ties(join: Join, context: PlanContext) -> Join:
+    """Keeps one right row per key and time. As DuckDB usually does, > and >= match the last, and < and <= the first."""
+    condition = join.asof_condition
+    if not isinstance(condition, Call) or join.conditions or join.is_existence_test:
+        return join
+    left_time, right_time = condition.arguments
+    right, orders = add_source_order(join.right, context)
+    if not orders or can_fail(right_time):  # The join may not evaluate right_time for rows without an equal key.
+        return join
+    definitions = Definitions(context)
+    time = definitions.define(right_time)
+    keys = tuple(dict.fromkeys((*(key.right for key in join.keys), time)))
+    orders = tuple(replace(key, is_descending=condition.name in (">", ">=")) for key in orders)
+    right = TopK(definitions.extend(right), keys, orders, 1)
+    return replace(join, right=right, asof_condition=replace(condition, arguments=(left_time, time)))
 
 
 def _needs_total_order(aggregate: Aggregate, source_orders: tuple[SortKey, ...]) -> bool:
