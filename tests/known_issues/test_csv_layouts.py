@@ -55,18 +55,12 @@ def test_stated_skip_counts_stated_comments_without_header(preamble, skip_count)
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="under null_padding a header may be shorter than its rows"
 )
-def test_title_under_null_padding():
-    check_table_or_refusal(f"Report\nw,n\n{ROWS}", "null_padding = true", ("a", 1))
+def test_title_above_only_text_under_null_padding():
+    check_table_or_refusal("Report\nw,kind\n" + "a,b\n" * 40, "null_padding = true", ("a", "b"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="strict_mode = false permits rows longer than the header")
-def test_delimiter_declaration_under_lenient_options():
-    content = "sep=,\nw,n,kind\n" + "a,1,b\n" * 40
-    check_table_or_refusal(content, "ignore_errors = true, strict_mode = false", ("a", 1, "b"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="header = true takes the first line, whatever it holds")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line without the stated names may be a row")
 @pytest.mark.parametrize(("preamble", "options"), [("# a\n", ""), ("# a\n\n", "comment = '#', ")])
-def test_leading_comment_without_detection(preamble, options):
+def test_leading_comment_above_renamed_columns(preamble, options):
     options += "auto_detect = false, header = true, columns = {w: 'TEXT', n: 'TEXT'}"
-    check_table_or_refusal(f"{preamble}w,n\n{ROWS}", options, ("a", "1"))
+    check_table_or_refusal(f"{preamble}word,count\n{ROWS}", options, ("a", "1"))

@@ -5,7 +5,7 @@ from contextlib import suppress
 import duckdb
 import pytest
 
-from partita.model.errors import DateFormatError
+from partita.model.errors import BadFileError, DateFormatError
 from tests.support.text_input import run_query, write_files
 
 
@@ -30,9 +30,7 @@ def test_ignore_errors_applies_to_a_column_that_does_not_affect_the_result(templ
     assert run_query(query) == duckdb.sql(query).fetchall()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="as in DuckDB, a first file without quotes makes them text"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a single enclosed value of a column may be a quotation")
 def test_later_file_quotes_values_that_need_no_quotes():
     write_files("csv", "host,reason\na.test,spam\n", 'host,reason\n"b.test","spam"\n')
     assert run_query("SELECT host FROM '*.csv'") == [("a.test",), ("b.test",)]
@@ -40,7 +38,7 @@ def test_later_file_quotes_values_that_need_no_quotes():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="as in DuckDB, a header may start with #")
 def test_comment_has_as_many_fields_as_the_table():
-    write_files("csv", "# a,b,c\n# d\nid,url,title\n1,u,x\n2,v,y\n")
+    write_files("csv", "# a,b,c\nid,url,title\n1,u,x\n2,v,y\n")
     assert run_query("FROM read_csv('0.csv', ignore_errors = true)") == [(1, "u", "x"), (2, "v", "y")]
 
 
@@ -50,3 +48,10 @@ def test_month_first_file_beside_a_day_first_one_under_ignore_errors():
     with suppress(DateFormatError):
         rows = run_query("SELECT month(day) FROM read_csv('*.csv', ignore_errors = true, files_to_sniff = 1)")
         assert rows == [(1,)] * 14
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a malformed file proves no escape")
+def test_doubled_quote_beside_an_invalid_row_without_strict_mode():
+    write_files("csv", "id,text\n" + '1,"5"" disk"\n' * 40 + "2\n")
+    with suppress(BadFileError):
+        assert run_query("FROM read_csv('0.csv', ignore_errors = true, strict_mode = false)") == [(1, '5" disk')] * 40

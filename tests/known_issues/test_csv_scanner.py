@@ -9,30 +9,12 @@ from tests.support.multiline_csv import run_scan, write_large_file, write_pages
 from tests.support.text_input import SAMPLED_ROW_COUNT, run_query, write_files
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lines may be those of a truncated multi-line value")
-@pytest.mark.parametrize("is_parallel", [True, False])
-def test_rows_after_an_unclosed_quote_under_ignore_errors(tmp_path, monkeypatch, is_parallel):
-    monkeypatch.chdir(tmp_path)
-    write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + '2,"a\n' + "3,a\n" * 100)
-    query = f"SELECT count(text) FROM read_csv('0.csv', ignore_errors = true, parallel = {is_parallel})"
-    with suppress(BadFileError):
-        assert run_query(query) == [(SAMPLED_ROW_COUNT + 100,)]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the quotes of a malformed file may be text")
 def test_unclosed_quote_within_the_sample(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_files("csv", 'id,text\n1,"a\nb,c"\n2,"truncated')
     with suppress(BadFileError):
         assert run_query("FROM '0.csv'")[0] == (1, "a\nb,c")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lines may be those of a truncated multi-line value")
-def test_rows_after_an_unclosed_quote_without_strict_mode(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + '2,"a\n3,b\n')
-    with suppress(BadFileError):
-        assert (3, "b") in run_query("FROM read_csv('0.csv', strict_mode = false)")
 
 
 @pytest.mark.xfail(strict=True, raises=BadFileError, reason="the detected dialect has no quote")
@@ -44,9 +26,9 @@ def test_first_quote_follows_the_sample_under_null_padding(tmp_path, monkeypatch
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no exact reader is compared with the parallel one")
 @pytest.mark.parametrize(("path", "parameter_name"), [("a.csv", "prefix"), ("a.csv.gz", "suffix")])
-def test_multiline_values_beside_a_malformed_row_under_ignore_errors(tmp_path, monkeypatch, path, parameter_name):
+def test_multiline_values_beside_an_oversized_row_under_ignore_errors(tmp_path, monkeypatch, path, parameter_name):
     monkeypatch.chdir(tmp_path)
-    write_pages(path, **{parameter_name: '1,"a,b"\n' * SAMPLED_ROW_COUNT + '1,"say "hi" there"\n'})
+    write_pages(path, **{parameter_name: '1,"a,b"\n' * SAMPLED_ROW_COUNT + f"1,{'x' * 2_100_000}\n"})
     reader = f"""read_csv('{path}', ignore_errors = true, all_varchar = true, quote = '"', escape = '"')"""
     with suppress(BadFileError):
         assert run_query(f"FROM {reader} WHERE id LIKE 'some words%'") == []
@@ -59,10 +41,9 @@ def test_large_compressed_file_with_invalid_text_is_skipped(tmp_path):
     run_scan(tmp_path, "", "--task-memory=600MB", "--max-bad-files=1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check parses a file without odd quote counts")
-def test_rows_after_an_unescaped_quote_under_ignore_errors(tmp_path, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the quotes in lines 3 and 4 form a valid value")
+def test_opening_quote_of_a_later_row_closes_an_unclosed_quote(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + '2,"say "hi" there"\n' + "3,a\n" * 100)
+    write_files("csv", 'id,text\n1,"a,b"\n2,"a\n3,"\nb"\n')
     with suppress(BadFileError):
-        rows = run_query("SELECT count(text) FROM read_csv('0.csv', ignore_errors = true)")
-        assert rows == [(SAMPLED_ROW_COUNT + 100,)]
+        assert (3, "\nb") in run_query("FROM read_csv('0.csv', ignore_errors = true)")

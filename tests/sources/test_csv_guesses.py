@@ -321,3 +321,52 @@ def test_stated_skip_passes_the_stated_header_of_a_text_table():
     write_files("csv", "# a\n# b\nurl,kind\n" + "a,b\n" * 40)
     options = "comment = '#', skip = 2, header = true, columns = {url: 'TEXT', kind: 'TEXT'}"
     check_bad_file(f"FROM read_csv('0.csv', {options})", "skip = 0")
+
+
+@pytest.mark.parametrize(
+    ("preamble", "options", "skip_count"),
+    [
+        ("Report\n", "null_padding = true", 1),
+        ("Report\n\n", "null_padding = true, header = true", 2),
+        ("# a\n", "null_padding = true", 1),
+        ("# a,b,c\n# d\n", "ignore_errors = true", 2),
+        ("# a,b,c\n", "ignore_errors = true", 1),
+        ("sep=,\n", "ignore_errors = true, strict_mode = false", 1),
+        ("# a\n", "auto_detect = false, header = true, columns = {w: 'TEXT', n: 'TEXT', m: 'TEXT'}", 1),
+        (
+            "# a\n\n",
+            "auto_detect = false, header = true, comment = '#', columns = {w: 'TEXT', n: 'TEXT', m: 'TEXT'}",
+            1,
+        ),
+    ],
+)
+def test_preamble_is_taken_for_the_header(preamble, options, skip_count):
+    write_files("csv", f"{preamble}w,n,m\n" + "a,1,2\n" * 40)
+    check_bad_file(f"FROM read_csv('0.csv', {options})", f"Pass skip = {skip_count}")
+    query = f"SELECT w, concat(n, m) FROM read_csv('0.csv', {options}, skip = {skip_count})"
+    assert run_query(query) == [("a", "12")] * 40
+
+
+@pytest.mark.parametrize(("header", "option_name"), [("#w,n,kind", "ignore_errors"), ("w,n", "null_padding")])
+def test_irregular_header_above_a_row_of_only_text_is_accepted(header, option_name):
+    write_files("csv", f"{header}\na,many,b\n" + "a,1,b\n" * 40)
+    assert run_query(f"FROM read_csv('0.csv', {option_name} = true)") == [("a", "many", "b"), *[("a", "1", "b")] * 40]
+
+
+def test_later_file_encloses_all_values_of_a_column():
+    write_files("csv", "id,host\n1,a.test\n", 'id,host\n2,"b.test"\n3,"c.test"\n')
+    check_bad_file("SELECT host FROM '*.csv'", "keep the quotes around its values")
+    assert run_query("SELECT host FROM read_csv('*.csv', quote = '\"')") == [("a.test",), ("b.test",), ("c.test",)]
+
+
+def test_later_file_encloses_only_an_unused_column():
+    write_files("csv", "id,host\n1,a.test\n", 'id,host\n2,"b.test"\n3,"c.test"\n')
+    assert run_query("SELECT id FROM '*.csv'") == [(1,), (2,), (3,)]
+
+
+def test_lenient_sniffer_chooses_a_delimiter_that_drops_all_rows():
+    write_files("csv", '"id";"text"\n' + '"1";"a\n2;b;c\nd"\n"3";"5"" disk"\n"4";"a;b"\n' * 10)
+    options = "ignore_errors = true, strict_mode = false"
+    check_bad_file(f"FROM read_csv('0.csv', {options})", "Pass delim = ';'")
+    actual = run_query(f"FROM read_csv('0.csv', {options}, delim = ';', escape = '\"')")
+    assert actual == [(1, "a\n2;b;c\nd"), (3, '5" disk'), (4, "a;b")] * 10

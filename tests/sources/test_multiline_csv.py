@@ -133,11 +133,8 @@ def test_serial_reader_inherits_a_quote_that_stays_open_beyond_max_line_size():
     check_bad_file("SELECT count(text) FROM read_csv('*.csv', parallel = false)", "line 102 .*Close its quotes")
 
 
-@pytest.mark.parametrize(
-    "suffix", ['1,"say "hi" there"\n', f"1,{'x' * 2_100_000}\n", '1,"truncated'], ids=["quote", "size", "truncation"]
-)
-def test_malformed_row_after_misread_values_fails_under_ignore_errors(suffix):
-    write_pages("0.csv", suffix)
+def test_oversized_row_after_misread_values_fails_under_ignore_errors():
+    write_pages("0.csv", f"1,{'x' * 2_100_000}\n")
     query = """FROM read_csv('0.csv', ignore_errors = true, all_varchar = true, quote = '"', escape = '"')"""
     check_bad_file(query, "would misread the multi-line values")
 

@@ -6,11 +6,13 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, DELIMITER_OPTIONS, CsvFile, Dialect, hash_rows
-from partita.duckdb_adapter.reader_sql import CSV_NAME_OPTIONS, CSV_TYPE_OPTIONS
-from partita.ir.quoting import quote_string
+from partita.duckdb_adapter.reader_sql import CSV_NAME_OPTIONS, CSV_TYPE_OPTIONS, format_type_struct
+from partita.ir.quoting import quote_identifier, quote_string
+from partita.model.plan import Column
 
 _DELIMITER_CANDIDATES = ",;|\t"
 _LIST_REMEDY = "For a list with one value per line, pass a delim that it does not contain."
@@ -18,7 +20,10 @@ _MAX_TITLE_LINE_COUNT = 4
 _MAX_PREAMBLE_LINE_COUNT = 30
 """Applies instead if a blank line, a comment or the column types confirm where the table starts."""
 _SAMPLE_ROW_COUNT = 100
+_SNIFFED_ROW_COUNT = 20_480
 _STRICT_OPTIONS = {"ignore_errors": "false", "strict_mode": "true"}
+_LENIENT_OPTION_NAMES = frozenset({"ignore_errors", "null_padding", "strict_mode"})
+_MIN_ENCLOSED_SHARE = 0.9
 _MAX_ENTRY_LENGTH = 500
 _LIST_ENTRY = re.compile(
     r"\s*(([0-9.:]+\s+)?\S*(://|\w@\w|\w\.\w|\*\.\w|::)\S*|(\w+:)?([0-9a-fA-F:-]{16,}|[A-Z2-7]{32}))\s*(#.*)?"
@@ -59,6 +64,8 @@ def check_csv_guesses(file: CsvFile, dialect: Dialect) -> None:
         )
     if dialect.has_header and "skip" not in file.options and len(header) > 1 and not any(header[1:]):
         _check_padded_title(file, dialect, first_line)
+    if dialect.has_header and "skip" not in file.options and file.options.keys() & _LENIENT_OPTION_NAMES:
+        _check_lenient_header(file, dialect, first_line)
     if "quote" not in file.options:
         _check_quote(file, dialect, first_line)
     if dialect.quote and "strict_mode" in file.options and "escape" not in file.options:
@@ -76,11 +83,7 @@ def check_skipped_header(file: CsvFile, dialect: Dialect) -> None:
     """Raises ValueError if the line at offset skip has the stated column names, and the reader's header is a row."""
     if not dialect.has_header or not file.options.keys() & {*CSV_NAME_OPTIONS, "columns"}:
         return
-
-    def has_column_names(offset: int) -> bool:
-        fields = dialect.split_line(file.find_line(offset=offset))
-        return [field.strip("\"' ").lower() for field in fields] == list(map(str.lower, dialect.column_types))
-
+    has_column_names = partial(_has_column_names, file, dialect)
     if has_column_names(dialect.skipped_line_count) and not has_column_names(file.count_leading_lines(dialect)):
         texts = _read_unquoted_lines(file, dialect, dialect.skipped_line_count)
         title_texts = [text for text in texts if not text.lstrip(" ").startswith(dialect.comment)]
@@ -91,6 +94,34 @@ def check_skipped_header(file: CsvFile, dialect: Dialect) -> None:
             has_only_text = set(detected.column_types.values()) == {"VARCHAR"}
             if has_only_text or _skips_typed_rows(detected_file, detected, title_texts):
                 raise _build_skip_error(dialect, len(title_texts))
+
+
+def check_stated_header(file: CsvFile, dialect: Dialect) -> None:
+    """Raises ValueError if the reader's header is a comment or blank, and the stated column names follow it."""
+    if not dialect.has_header:
+        return
+    start = file.count_leading_lines(dialect)
+    texts = _read_unquoted_lines(file, dialect, start + _MAX_PREAMBLE_LINE_COUNT + 1)
+    index = next((index for index in range(start, len(texts)) if texts[index][:1] not in "#"), start)
+    if index > start and _has_column_names(file, dialect, index):
+        skip_count = _count_uncommented_lines(texts[:index], dialect)
+        corrected_file = CsvFile(file.connection, file.path, file.options | {"skip": str(skip_count)})
+        if _hash_first_row(file) != _hash_first_row(corrected_file):
+            raise ValueError(f"DuckDB would read the header in line {index + 1} as a row. Pass skip = {skip_count}.")
+
+
+def _hash_first_row(file: CsvFile) -> list[tuple[Any, ...]] | None:
+    call = file.format_call(file.options | {"auto_detect": "false"})
+    return hash_rows(file.connection, f"(FROM {call} LIMIT 1)", "row(*COLUMNS(*))")
+
+
+def _count_uncommented_lines(texts: Sequence[str], dialect: Dialect) -> int:
+    return sum(not (dialect.comment and text.lstrip(" ").startswith(dialect.comment)) for text in texts)
+
+
+def _has_column_names(file: CsvFile, dialect: Dialect, line_index: int) -> bool:
+    fields = dialect.split_line(file.find_line(offset=line_index))
+    return [field.strip("\"' ").lower() for field in fields] == list(map(str.lower, dialect.column_types))
 
 
 def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:
@@ -251,6 +282,46 @@ def _check_padded_title(file: CsvFile, dialect: Dialect, line: str) -> None:
         )
 
 
+def _check_lenient_header(file: CsvFile, dialect: Dialect, line: str) -> None:
+    """Under a lenient option every line fits, so DuckDB takes a title or comment for the header."""
+    is_declaration = re.fullmatch(f"sep=[{_DELIMITER_CANDIDATES}]", line)
+    if header_index := 1 if is_declaration else _find_later_header(file, dialect):
+        skip_count = _count_uncommented_lines(_read_unquoted_lines(file, dialect, header_index), dialect)
+        raise ValueError(
+            f"DuckDB would guess that {line[:80]!r} is the header, although the table starts in line "
+            f"{header_index + 1}. Pass skip = {skip_count}, or skip = 0 if it is the header."
+        )
+
+
+def _find_later_header(file: CsvFile, dialect: Dialect) -> int | None:
+    """Returns the index of the first complete line if it is evidently a header, and not that of dialect."""
+    start = file.count_leading_lines(dialect)
+    texts = _read_unquoted_lines(file, dialect, start + _SAMPLE_ROW_COUNT)[start:]
+    field_counts = [0 if text[:1] in "#" else len(dialect.split_line(text)) for text in texts]
+    field_count = max(filter(None, field_counts), key=lambda count: (field_counts.count(count), count), default=0)
+    if field_count < 2 or not 0 < (index := field_counts.index(field_count)) <= _MAX_PREAMBLE_LINE_COUNT:
+        return None
+    if max(field_counts[:index]) > max(1, field_count // 2):  # A header may lack the names of the last columns.
+        return None
+    names = [name.strip("\"' ") for name in dialect.split_line(file.find_line(offset=start + index))]
+    if not all(name[:1].isidentifier() and not _MISSING_VALUE.fullmatch(name) for name in names):
+        return None
+    if any(_LIST_ENTRY.fullmatch(name[:_MAX_ENTRY_LENGTH]) for name in names):
+        return None
+    omitted_names = {*CSV_NAME_OPTIONS, *CSV_TYPE_OPTIONS, "columns", "header", "all_varchar"}
+    options = {name: value for name, value in file.options.items() if name not in omitted_names}
+    table_file = CsvFile(file.connection, file.path, options | {"skip": str(start + index), "comment": "''"})
+    with suppress(*CONTENT_ERRORS):
+        table = table_file.sniff_dialect()
+        typed_count = sum(sql_type != "VARCHAR" for sql_type in table.column_types.values())
+        if index == 1 and typed_count < 2 and len(dialect.split_line(file.find_line(offset=start))) == field_count:
+            return None  # A header may start with #, and the first row may hold one invalid value.
+        names = list(table.column_types)
+        if table.has_header and (typed_count or _has_header_evidence(names, _sample_rows(table_file, table))):
+            return start + index
+    return None
+
+
 def _sample_rows(file: CsvFile, dialect: Dialect) -> list[tuple[Any, ...]]:
     call = file.format_text_call(dialect, ignore_errors="true")  # The job may not read a column with a stated type.
     rows = file.connection.execute(f"SELECT COLUMNS(*)::VARCHAR FROM {call} LIMIT {_SAMPLE_ROW_COUNT}").fetchall()
@@ -287,15 +358,62 @@ def _check_quote(file: CsvFile, dialect: Dialect, first_line: str) -> None:
                 f"DuckDB would guess from earlier rows that the quotes in {line[:80]!r} are text. "
                 "Pass quote = '\"', or quote = '' if they are."
             )
+        field_count = len(dialect.split_line(first_line))
+        is_malformed_table = quoted_hash is None and field_count > 1 and file.options.keys() & _LENIENT_OPTION_NAMES
+        if is_malformed_table and (
+            has_enclosed_column(file, dialect, file.format_text_call(dialect))
+            or _splits_quoted_value(file, dialect, field_count)
+        ):
+            raise ValueError(
+                f"DuckDB would take the quotes in {line[:80]!r} for text, because another row is malformed. Correct "
+                "that row, or pass auto_detect = false with columns and ignore_errors, or quote = '' if they are text."
+            )
+
+
+def has_enclosed_column(file: CsvFile, dialect: Dialect, call: str) -> bool:
+    """Whether call leaves quotes around nearly all values of a used column. A single such value may be a quotation."""
+    values = [f"{quote_identifier(name)}::VARCHAR" for name in file.list_used_names(dialect)]
+    conditions = (
+        f"""count_if({value} LIKE '"%"') >= greatest(2, {_MIN_ENCLOSED_SHARE} * count({value}))""" for value in values
+    )
+    with suppress(*CONTENT_ERRORS):
+        sql = f"SELECT {' OR '.join(conditions)} FROM {call}"
+        return bool(values and file.connection.execute(sql).fetchall()[0][0])
+    return False
+
+
+def _splits_quoted_value(file: CsvFile, dialect: Dialect, field_count: int) -> bool:
+    """Whether a record has field_count fields only if quotes apply. The sniffer rejects them in a malformed file."""
+    options = {name: file.options[name] for name in file.options.keys() - {*CSV_NAME_OPTIONS, *CSV_TYPE_OPTIONS}}
+    options |= file.format_dialect_options(replace(dialect, quote='"', escape='"'))
+    options |= {"columns": format_type_struct(Column(f"field_{index}", "VARCHAR") for index in range(field_count))}
+    options |= dict.fromkeys(("auto_detect", "null_padding", "parallel"), "false")
+    call = file.format_call(options | {"ignore_errors": "true", "strict_mode": "true"})
+    sample = f"(FROM {call} LIMIT {_SNIFFED_ROW_COUNT})"  # The serial reader keeps what it has decompressed.
+    delimiter = quote_string(dialect.delimiter)
+    text = f"array_to_string(list_transform([*COLUMNS(*)], lambda field: coalesce(field, '')), {delimiter})"
+    is_invalid = f"lambda line: (len(string_split(line, {delimiter})) != {field_count})::INTEGER"
+    shares = f"SELECT list_avg(list_transform(string_split({text}, chr(10)), {is_invalid})) AS share FROM {sample}"
+    with suppress(*CONTENT_ERRORS):
+        return bool(file.connection.execute(f"FROM ({shares}) WHERE share >= 0.5 LIMIT 1").fetchall())
+    return False
 
 
 def _check_escape(file: CsvFile, dialect: Dialect) -> None:
-    """Under strict_mode = false every escape fits, so the sniffer may choose none, or the apostrophe."""
+    """Under strict_mode = false every escape fits, so the sniffer may choose none, or the apostrophe.
+
+    A wrong delimiter can fit too.
+    """
     strict_file = CsvFile(file.connection, file.path, file.options | _STRICT_OPTIONS)
     try:
         strict = strict_file.sniff_dialect()
     except CONTENT_ERRORS:
         return
+    is_other_table = strict.delimiter != dialect.delimiter and len(strict.column_types) > 1
+    if is_other_table and _count_rows(strict_file, strict) > _count_rows(file, dialect):
+        raise ValueError(
+            f"DuckDB would guess delim = {dialect.delimiter!r}, and drop its rows. Pass delim = {strict.delimiter!r}."
+        )
     if strict.quote != dialect.quote or strict.escape == dialect.escape:
         return
     corrected = replace(dialect, escape=strict.escape or strict.quote)

@@ -34,6 +34,10 @@ class RecordSummary:
     has_misplaced_quote: bool = False
 
 
+def open_text(path: str, codec: str | None, encoding: str) -> io.TextIOWrapper:
+    return io.TextIOWrapper(pa.input_stream(path, codec, _CHUNK_BYTES), encoding, "replace", newline="")
+
+
 def summarize_lines(path: str, codec: str | None, quote: str) -> LineSummary:
     """Is much faster than summarize_records."""
     summary, line_bytes, quote_count = LineSummary(), 0, 0
@@ -81,7 +85,7 @@ def summarize_records(
 
     previous_limit = csv.field_size_limit(max_line_size)
     try:
-        with io.TextIOWrapper(pa.input_stream(path, codec, _CHUNK_BYTES), encoding, "replace", newline="") as stream:
+        with open_text(path, codec, encoding) as stream:
             for fields in csv.reader(
                 iterate_lines(stream),
                 delimiter=delimiter,

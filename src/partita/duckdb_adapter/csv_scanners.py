@@ -8,12 +8,14 @@ import os
 from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property
+from itertools import islice
 from typing import Any
 
 import duckdb
 
 from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, DELIMITER_OPTIONS, CsvFile, Dialect, hash_rows
-from partita.duckdb_adapter.csv_records import RecordSummary, summarize_lines, summarize_records
+from partita.duckdb_adapter.csv_quotes import QuoteErrors, find_quote_errors
+from partita.duckdb_adapter.csv_records import RecordSummary, open_text, summarize_lines, summarize_records
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.duckdb_adapter.reader_sql import format_reader_call, use_serial_reader
 from partita.ir.quoting import quote_identifier
@@ -36,15 +38,26 @@ class ScannerSelector:
         self._guesses_dialect = guesses_dialect
         self._codec = infer_codec(file.path, self._evaluate_option("compression"))
         self._ignores_errors = bool(self._evaluate_option("ignore_errors", type_name="BOOLEAN"))
+        self._is_strict = self._evaluate_option("strict_mode", type_name="BOOLEAN") is not False
+        self._pads_rows = bool(self._evaluate_option("null_padding", type_name="BOOLEAN"))
+        self._encoding = _ENCODINGS.get((self._evaluate_option("encoding") or "utf-8").lower(), "latin-1")
         self._max_line_size = self._evaluate_option("max_line_size", "maximum_line_size", type_name="BIGINT") or min(
             self._evaluate_option("buffer_size", type_name="BIGINT") or _DEFAULT_MAX_LINE_SIZE, _DEFAULT_MAX_LINE_SIZE
         )
 
     def needs_serial_reader(self) -> bool:
         """Returns False if the script states parallel = false. Raises ValueError if a record would be misread."""
+        quote_errors = self._find_quote_errors()
+        if line_number := quote_errors.ambiguous_line_number:
+            raise ValueError(
+                f"the row that starts in line {line_number} has an unclosed or unescaped quote, so the lines after it "
+                "may be rows or part of its value. Correct that row, or pass quote = '' if quotes are text."
+            )
         if self._evaluate_option("parallel", type_name="BOOLEAN") is False:
             self._check_dropped_records()
             return False
+        if self._is_strict and quote_errors.has_subsequent_record:
+            return True  # The parallel reader would drop the rest of its 8 MB range.
         is_small = not self._codec and os.path.getsize(self._file.path) <= self._max_line_size
         if (is_small and "null_padding" not in self._file.options) or not (dialect := self.dialect):
             return False
@@ -56,16 +69,27 @@ class ScannerSelector:
         # Only under ignore_errors does the parallel reader omit the validation of its guesses.
         if not self._ignores_errors and self._count_rows(dialect) is not None:
             return False
-        return self._has_misread_line_breaks(dialect)
+        return self._has_misread_line_breaks(dialect, self._is_strict and quote_errors.has_malformed_record)
 
-    def _has_misread_line_breaks(self, dialect: Dialect) -> bool:
+    def _find_quote_errors(self) -> QuoteErrors:
+        """Finds those that ignore_errors or strict_mode = false keeps DuckDB from reporting."""
+        if (self._is_strict and not self._ignores_errors) or not (dialect := self.dialect) or not dialect.quote:
+            return QuoteErrors()
+        strict_call = self._format_call(dialect, ignore_errors="false", strict_mode="true", parallel="true")
+        if self._fetch_count(f"SELECT count(COLUMNS(*)) FROM {strict_call}") is not None:
+            return QuoteErrors()
+        min_field_count = 1 if self._pads_rows else len(dialect.column_types)
+        with open_text(self._file.path, self._codec, self._encoding) as stream:
+            lines = islice(enumerate(stream, start=1), self._file.count_leading_lines(dialect), None)
+            return find_quote_errors(lines, dialect, min_field_count, is_strict=self._is_strict)
+
+    def _has_misread_line_breaks(self, dialect: Dialect, ends_with_malformed_record: bool) -> bool:
         """Returns False for a malformed file, from which the serial reader could drop more rows."""
-        is_lenient = self._ignores_errors or self._evaluate_option("strict_mode", type_name="BOOLEAN") is False
-        records = self._summarize_records(dialect, is_strict=is_lenient)
+        records = self._summarize_records(dialect, is_strict=self._ignores_errors or not self._is_strict)
         if not records.has_quoted_line_break:
             return False
         valid_count = self._count_valid_records(records, dialect)
-        if records.has_misplaced_quote or records.has_oversized_record:
+        if (records.has_misplaced_quote and not ends_with_malformed_record) or records.has_oversized_record:
             if self._ignores_errors and not self._job_codec:
                 self._check_leading_rows(dialect, valid_count, records.line_count + 1)
             return False
@@ -80,13 +104,11 @@ class ScannerSelector:
     def _count_valid_records(self, records: RecordSummary, dialect: Dialect) -> int:
         """Counts the records whose number of fields DuckDB accepts under the script's options."""
         column_count = len(dialect.column_types)
-        accepts_fewer = self._evaluate_option("null_padding", type_name="BOOLEAN")
-        accepts_more = self._evaluate_option("strict_mode", type_name="BOOLEAN") is False
         return _count_records(records, dialect) - sum(
             record_count
             for field_count, record_count in records.field_counts.items()
-            if (0 < field_count < column_count and not accepts_fewer)
-            or (field_count > column_count and not accepts_more)
+            if (0 < field_count < column_count and not self._pads_rows)
+            or (field_count > column_count and self._is_strict)
         )
 
     def _check_leading_rows(self, dialect: Dialect, record_count: int, malformed_line_number: int) -> None:
@@ -133,10 +155,8 @@ class ScannerSelector:
                 )
 
     def _summarize_records(self, dialect: Dialect, *, is_strict: bool) -> RecordSummary:
-        encoding = (self._evaluate_option("encoding") or "utf-8").lower()
-        encoding = _ENCODINGS.get(encoding, "latin-1")
         return summarize_records(
-            self._file.path, self._codec, encoding, dialect, self._max_line_size, is_strict=is_strict
+            self._file.path, self._codec, self._encoding, dialect, self._max_line_size, is_strict=is_strict
         )
 
     def _count_rows(self, dialect: Dialect, **overrides: str) -> int | None:

@@ -14,7 +14,12 @@ import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
 from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, CsvFile, Dialect, find_applied_dialect, hash_rows
-from partita.duckdb_adapter.csv_guesses import check_csv_guesses, check_skipped_header
+from partita.duckdb_adapter.csv_guesses import (
+    check_csv_guesses,
+    check_skipped_header,
+    check_stated_header,
+    has_enclosed_column,
+)
 from partita.duckdb_adapter.csv_scanners import ScannerSelector
 from partita.duckdb_adapter.date_evidence import DateField, DateReaders
 from partita.duckdb_adapter.json_drift import JsonLossFormatter
@@ -137,6 +142,8 @@ class DriftFinder:
                 overrides["parallel"] = "false"
             if not self._guesses_dialect and file.options.keys() >= {"comment", "skip"} and selector.dialect:
                 check_skipped_header(file, selector.dialect)
+            if not self._guesses_dialect and "header" in file.options and selector.dialect:
+                check_stated_header(file, selector.dialect)
         if self._guesses_dialect:
             file = CsvFile(self._connection, readable_path, self._reader_options | overrides, self._list_unused_names())
             dialect = self._find_dialect(file, path)
@@ -243,10 +250,18 @@ class DriftFinder:
             return file.sniff_dialect()
         # Unlike the values of other types, text does not depend on the detected date formats.
         names = [c.name for c in source.columns if c.type == "VARCHAR" and c.name not in source.generated_column_names]
-        # Quotes around a value that needs none may be text, so there DuckDB's reading stands.
+        # Quotes around a value that needs none may be text, unless nearly all values of a column have them.
         values = (rf"""regexp_replace({quote_identifier(name)}, '^"([^"]+)"$', '\1')""" for name in names)
         value_sql = f"row({', '.join(['0', *values])})"
-        return find_applied_dialect(file, *self._first_dialect, self.format_job_call(path), value_sql)
+        (first_file, first), job_call = self._first_dialect, self.format_job_call(path)
+        dialect = find_applied_dialect(file, first_file, first, job_call, value_sql)
+        keeps_quotes = dialect.quote == '"' and not first.quote and has_enclosed_column(file, dialect, job_call)
+        if keeps_quotes and not has_enclosed_column(file, dialect, file.format_text_call(dialect)):
+            raise ValueError(
+                f"DuckDB would apply a guess from {first_file.path} to it, and keep the quotes around its values. "
+                "Pass quote = '\"', or quote = '' if they are text."
+            )
+        return dialect
 
     def _add_planned_types(self, dialect: Dialect) -> Dialect:
         """The sniffer gives VARCHAR to each column of a file that has only a header."""
