@@ -13,10 +13,14 @@ applies. A quote after the sample of one file is found too.
 
 **Attempts.** Stating `quote` for every job was not built: it would break unquoted files with a stray quote. The first version
 also failed a later file whose quotes merely enclose values. That contradicted two tests and a reproduction that expect DuckDB's
-rows there, so such quotes still stay in the value. `tests/known_issues/test_csv_options.py` shows it.
+rows there, so it was undone.
 
-**Why that stays open.** The job returns DuckDB's rows there, as promised. Removing the quotes would break that promise, and a
-refusal would fail listings that 0.5.0 read as DuckDB does. The bytes do not tell a quoted value from one whose text has quotes.
+**Second fix.** A later file fails if quotes would stay around 90% of a used column's values, and at least two. That is how a writer
+that quotes all text differs from a quotation. Of 111 generated unquoted listings with literal quotes, 3 that were read correctly now
+need `quote = ''`. No valid listing of 228 was newly refused.
+
+**Open.** Quotes around fewer values stay, as in DuckDB (`tests/known_issues/test_csv_options.py`). The bytes do not tell a quoted
+value from one whose text has quotes.
 
 **Cost.** A file whose dialect differs from the first one's is read two or more further times, and one without quotes once more.
 For 52 MB and for 100 small files the change was within the noise of a busy machine.

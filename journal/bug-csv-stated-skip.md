@@ -18,9 +18,7 @@ and the reader's header does not, including under `auto_detect = false`. A teste
 a header followed by a line of units, so the detected types must now also show that rows are skipped. A later tester (a model)
 found that a table of only text then lost rows again. Such a table is refused, even with a line of units.
 
-**Open, not attempted.** The author noticed two more first lines that become the header. `sep=,` does under `ignore_errors` with
-`strict_mode = false`, which drops all columns but two. Under `auto_detect = false`, an unstated comment does, or a blank line after a stated one.
-`tests/known_issues/test_csv_layouts.py` shows them.
+Other first lines that become the header are the subject of `bug-csv-lenient-header.md`.
 
 **Cannot be decided.** With only text and no stated names, or without a header, a skipped row looks like a header line that the script
 intends to skip: `# a`, `name,2024` with `skip = 1, header = false` is a correct job. `tests/known_issues/test_csv_layouts.py` shows both.

@@ -43,18 +43,15 @@ lost rows now fail. The first version missed 3 of those, because a malformed fil
   differ in the used columns before that row. Two earlier versions compared rows beyond it, because they overlooked rows that a conversion
   drops, and an excess field of one space. None of 157 generated files with invalid rows is refused. This costs four reads of such a file (not timed).
 
-**Open.** Under `ignore_errors`, the rows after an unclosed quote cannot be distinguished from a truncated multi-line value, and are dropped.
-Such a file keeps the parallel reader. An unclosed quote within the sample can make the sniffer take all quotes for text, which looks like
+**Open.** An unclosed quote within the sample can make the sniffer take all quotes for text, which looks like
 an unquoted file. `SET VARIABLE` has no fallback: it is refused. The serial reader needs memory for a whole decompressed file,
 so a large one with invalid UTF-8 fails the job instead of being skipped. Catching that error would also skip valid files.
 
-Rows are still invented after the first malformed row, where neither reader is exact, in a malformed compressed file, for which the comparison
-lacks the memory, and in a query that uses no column. Three more cases were reproduced, without an attempt at a fix:
+Rows are still invented after an oversized row, in a compressed file with one, for which the comparison lacks the memory, and in a
+query that uses no column of such a file. Malformed quotes are the subject of `bug-csv-malformed-quotes.md`.
 
-- Under `ignore_errors`, the parallel reader drops the unquoted rows after `"say "hi" there"`, which the serial one keeps. No line has an odd
-  number of quotes, so finding it takes a parse of every file.
-- `strict_mode = false` merges the rows after an unclosed quote into its value.
-- Under `null_padding`, an intact file is bad if its first quote follows the sample and encloses a line break.
+Under `null_padding`, an intact file is bad if its first quote follows the sample and encloses a line break. DuckDB fails on it or splits
+the value, and without that option the job is refused too. Reading it takes a quote for each file in the stored snapshot, which was not built.
 
 **Cost.** One more pass over the bytes of a CSV file that is compressed, exceeds 2 MB or is read under `null_padding`, and two counts if it has
 quoted line breaks. The `csv` module reads only the files described above. Those that need the serial reader stay out of the file catalog.

@@ -409,11 +409,11 @@ def _check_escape(file: CsvFile, dialect: Dialect) -> None:
         strict = strict_file.sniff_dialect()
     except CONTENT_ERRORS:
         return
-    is_other_table = strict.delimiter != dialect.delimiter and len(strict.column_types) > 1
-    if is_other_table and _count_rows(strict_file, strict) > _count_rows(file, dialect):
-        raise ValueError(
-            f"DuckDB would guess delim = {dialect.delimiter!r}, and drop its rows. Pass delim = {strict.delimiter!r}."
-        )
+    if strict.delimiter != dialect.delimiter and len(strict.column_types) > 1:
+        # With dialect stated, the sniffer would find another number of columns than it does in the job.
+        result = hash_rows(file.connection, file.format_call(file.options), "0")
+        if result and result[0][0] < _count_rows(strict_file, strict):
+            raise ValueError(f"DuckDB would guess another delimiter, and drop rows. Pass delim = {strict.delimiter!r}.")
     if strict.quote != dialect.quote or strict.escape == dialect.escape:
         return
     corrected = replace(dialect, escape=strict.escape or strict.quote)

@@ -70,7 +70,7 @@ def _compile_line_patterns(dialect: Dialect, is_strict: bool) -> tuple[re.Patter
     """
     quote, comment = re.escape(dialect.quote), re.escape(dialect.comment)
     delimiter = re.escape(dialect.delimiter.strip("\r\n")) or "(?!)"
-    content = f"[^{quote}]*"
+    content = f"[^{quote}]*+"
     if dialect.escape not in ("", dialect.quote):
         escape = re.escape(dialect.escape)
         escaped = f"[{quote}{escape}]" if is_strict else "."

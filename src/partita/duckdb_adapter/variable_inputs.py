@@ -53,7 +53,7 @@ def check_variable_input(
                 calls = (format_reader_call(source, [path]), finder.format_job_call(path))
                 parallel_hash, serial_hash = (hash_rows(connection, call, value_sql) for call in calls)
                 if parallel_hash != serial_hash:
-                    raise ValueError("DuckDB would take lines of a quoted value for rows. Pass parallel = false.")
+                    raise ValueError("DuckDB would misread its quoted values. Pass parallel = false.")
         except (ValueError, OSError, duckdb.Error) as error:
             is_outage = isinstance(error, OSError) and error.errno and error.errno not in PATH_ERRNOS
             if is_outage or (isinstance(error, duckdb.Error) and is_storage_fault(error)):

@@ -1,0 +1,28 @@
+# Under lenient options, one malformed quote dropped the rows after it
+
+**Found by** a developer (a model), while fixing `bug-multiline-csv.md`. The author of this fix (a model) found the second cause in generated files.
+
+**Symptom.** Under `ignore_errors`, the valid rows after `"say "hi" there"` or an unclosed quote were lost, and lines of multi-line values
+became rows. `strict_mode = false` merged rows into an unclosed value. All as in DuckDB.
+
+**Causes.** The parallel reader abandons its 8 MB range at such a quote. If the quote is within the sample, the sniffer takes all quotes
+for text, and each row with a quoted delimiter or line break is dropped.
+
+**Fix.** If a strict read fails, `csv_quotes.py` follows the quotes line by line under DuckDB's grammar. If each error affects one record,
+the job uses the serial reader, which drops only that record. If lines that could be rows may also belong to the malformed value, the file
+is bad. Without a detected quote, it is bad if a sampled record is valid only with quotes, or if they enclose nearly all values of a column.
+
+**Attempts.** One grammar for `strict_mode = false` refused files that DuckDB reads correctly: without an escape, no quote reopens a value.
+The serial reader was also tried after oversized rows. It was exact in four cases, but invented rows from a quoted value of 72 MB, so an
+oversized row alone does not select it.
+
+**Result.** Of 540 generated files, most with malformed quotes, 222 had been misread. Now 41 of those are exact, 167 fail, and 14 are still
+misread. Nine malformed files whose result had been right now fail. No well-formed one does.
+
+**Open.** The opening quote of a later value that starts with a line break can close an unclosed quote. That is a valid value, so one row is
+lost. Under `strict_mode = false`, a malformed file is read with a guessed escape, which can change values and rows.
+
+**Cost.** Under these options, one strict read of a file with quotes, and a pass in Python if that fails. COST
+A large compressed file with a malformed quote can now exceed the task's memory in the serial reader.
+
+**Tests.** `tests/sources/test_malformed_quotes.py`, and `tests/known_issues/test_csv_scanner.py` for the open cases.
