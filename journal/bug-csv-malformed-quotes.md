@@ -22,7 +22,8 @@ misread. Nine malformed files whose result had been right now fail. No well-form
 **Open.** The opening quote of a later value that starts with a line break can close an unclosed quote. That is a valid value, so one row is
 lost. Under `strict_mode = false`, a malformed file is read with a guessed escape, which can change values and rows.
 
-**Cost.** Under these options, one strict read of a file with quotes, and a pass in Python if that fails. COST
+**Cost.** Under these options, one strict read of a file with quotes, and a pass in Python if that fails.
+A scan of 100 MB took 1.0 s instead of 0.8 s, and with an invalid row 2.5 s instead of 0.7 s (one run, busy machine).
 A large compressed file with a malformed quote can now exceed the task's memory in the serial reader.
 
 **Tests.** `tests/sources/test_malformed_quotes.py`, and `tests/known_issues/test_csv_scanner.py` for the open cases.
