@@ -15,8 +15,7 @@ An empty class has no abstract methods.
 **`__reduce__`.** A review (a model) showed that a result of `(Rule, ())` calls the empty class and skips `__init__`. Loading now fails if the
 result has no state and the class that defines `__init__` is incomplete (`test_reduce_that_would_skip_init_is_reported`).
 
-**Limit.** A result with a state or a factory function is not checked, because it often sets every attribute. Otherwise those of `__init__`
-are missing (`tests/known_issues/test_stored_classes.py`). `__reduce_ex__` and `__getnewargs__` are not checked either.
+That check missed a state, a factory function and `__getnewargs__`: see `bug-constructor-skipped.md`.
 
 **Cost.** Not measured. **Test.** `test_instance_that_its_class_reaches_is_restored_by_setstate` and
 `test_method_may_name_instances_of_its_class`.

@@ -356,10 +356,12 @@ class Rule:
 
 
 @pytest.mark.parametrize("first_name", ["Rule", "DEFAULT"])
-def test_reduce_that_would_skip_init_is_reported(tmp_path, first_name):
-    definitions = f"{REDUCED_RULE}    def get_limit(self): return DEFAULT.limit\nDEFAULT = Rule()"
+@pytest.mark.parametrize("state", ["", "{'name': 'a'}"])
+def test_reduce_that_would_skip_init_is_reported(tmp_path, first_name, state):
+    definitions = "class Rule:\n limit = -1\n def __init__(self, limit=None): self.limit = limit or DEFAULT.limit\n"
+    definitions += f" def __reduce__(self): return Rule, (7,), {state}\nDEFAULT = Rule(7)"
     with pytest.raises(PermanentTaskError, match="__reduce__ calls Rule"):
-        pickle.loads(store_function(tmp_path, {}, definitions, f"lambda first={first_name}: Rule().get_limit()"))
+        pickle.loads(store_function(tmp_path, {}, definitions, f"lambda first={first_name}: Rule().limit"))
 
 
 @pytest.mark.parametrize(
@@ -373,3 +375,51 @@ def test_reduce_that_would_skip_init_is_reported(tmp_path, first_name):
 )
 def test_reduce_that_skips_no_init_is_accepted(tmp_path, definitions):
     assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: DEFAULT.limit"))() == 7
+
+
+CYCLIC_RULE = """
+import abc, collections, decimal, random
+class Rule({base}):
+    limit = -1
+    def get_limit(self): return DEFAULT.limit
+    {methods}
+    def compute_limit(self): return self.MAXIMUM
+    MAXIMUM = 7
+class Child(Rule): pass
+DEFAULT = Rule.default = {instance}
+"""
+INIT_METHOD = "def __init__(self, *values): super().__init__(*values); self.limit = self.compute_limit()"
+NEW_METHOD = "def __new__(cls, value): self = super().__new__(cls, value); self.limit = cls.MAXIMUM; return self"
+INCREMENT_METHODS = ["def __new__(cls, value): return super().__new__(cls, value + 1)", "limit = property(int)"]
+CONSTRUCTED_INSTANCES = {
+    "getnewargs": ("int", [*INCREMENT_METHODS, "def __getnewargs__(self): return (self - 1,)"], "Rule(6)"),
+    "reduce_with_new": ("int", [*INCREMENT_METHODS, "def __reduce__(self): return Rule, (self - 1,)"], "Rule(6)"),
+    "inherited_getnewargs": ("int", INCREMENT_METHODS, "Rule(6)"),
+    "no_state": ("", [INIT_METHOD, "def __reduce__(self): return Rule, ()"], "Rule()"),
+    "state": ("", [INIT_METHOD, "def __reduce__(self): return Rule, (), {'name': 'a'}"], "Rule()"),
+    "factory": ("", [INIT_METHOD, "def __reduce__(self): return lambda: Rule(), ()"], "Rule()"),
+    "subclass": ("abc.ABC", [INIT_METHOD, "def __reduce_ex__(self, _): return type(self), ()"], "Child()"),
+    "hash": ("", [INIT_METHOD, "def __reduce__(self): return Rule, ()", "def __hash__(self): return 1"], "Rule()"),
+    "counter": ("collections.Counter", [INIT_METHOD], "Rule('aab')"),
+    "defaultdict": ("collections.defaultdict", [INIT_METHOD], "Rule(list)"),
+    "decimal": ("decimal.Decimal", [NEW_METHOD], "Rule('1.5')"),
+    "random": ("random.Random", [INIT_METHOD], "Rule(1)"),
+    "singleton": (
+        "",
+        [
+            "default, limit = None, 7",
+            "def __new__(cls): return cls.default or super().__new__(cls)",
+            "def __reduce__(self): return Rule, ()",
+        ],
+        "Rule()",
+    ),
+}
+
+
+@pytest.mark.parametrize("first_name", ["Rule", "DEFAULT"])
+@pytest.mark.parametrize("case", CONSTRUCTED_INSTANCES)
+def test_instance_that_its_class_reaches_is_built_by_its_constructor(tmp_path, case, first_name):
+    base, methods, instance = CONSTRUCTED_INSTANCES[case]
+    definitions = CYCLIC_RULE.format(base=base, methods="\n    ".join(methods), instance=instance)
+    function = f"lambda first={first_name}: (DEFAULT.get_limit(), Rule.default is DEFAULT)"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, function))() == (7, True)

@@ -7,6 +7,7 @@ import pytest
 
 from tests.api.test_decorator_objects import VALIDATION_MODULE, store_decorated_function
 from tests.api.test_local_modules import store_function
+from tests.api.test_pickle_files import run_with_importable_module
 from tests.api.test_shared_variables import call_twice
 
 
@@ -28,12 +29,16 @@ def test_struct_that_the_job_defines_inherits_options(tmp_path, option, expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="pickle calls the class before it has its attributes")
-@pytest.mark.parametrize("reduction", ["lambda: Rule(), ()", "Rule, (), {'name': 'a'}"])
-def test_reduce_of_an_instance_that_its_class_names_calls_init(tmp_path, reduction):
-    definitions = "class Rule:\n limit = -1\n def __init__(self): self.limit = 7\n"
-    definitions += f" def __reduce__(self): return {reduction}\n def get_limit(self): return DEFAULT.limit\n"
-    code = store_function(tmp_path, {}, f"{definitions}DEFAULT = Rule()", "lambda: Rule().get_limit()")
-    assert pickle.loads(code)() == 7
+def test_constructor_that_refers_to_an_instance_of_its_class_is_called(tmp_path):
+    definitions = "class Tag(str):\n cache = {}\n def __getnewargs__(self): return (self[1:-1],)\n"
+    definitions += " def __new__(cls, name): return cls.cache.setdefault(name, super().__new__(cls, f'<{name}>'))\n"
+    assert pickle.loads(store_function(tmp_path, {}, f"{definitions}Tag('a')", "lambda: Tag('a')"))() == "<a>"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only == detects the worker's copy of a stored class")
+def test_pickle_has_the_stored_class_of_an_importable_module(tmp_path, monkeypatch):
+    body = "return load_file('model.pkl') is Label.BAD"
+    assert run_with_importable_module(tmp_path, monkeypatch, "Label.BAD", body) == "[True]"
 
 
 @pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="a module is stored with all functions")

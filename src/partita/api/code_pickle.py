@@ -67,6 +67,9 @@ _EVALUATOR_NAMES = ("eval", "exec", "get_type_hints", "get_annotations")
 """These need globals() as a dict, and raise NameError for a variable that was not stored."""
 _DISPATCHER_CODE = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
 _RESERVED_MEMBER_ATTRIBUTES = ("_name_", "_value_", "_sort_order_", "_inverted_", "__objclass__")
+_REDUCE_METHODS = ("__reduce__", "__reduce_ex__")
+_UNPRELOADED_ATTRIBUTES = ("__hash__", "__eq__", "__setstate__", "_abc_impl", "__abstractmethods__")
+"""The loader relies on their absence from an incomplete class."""
 
 
 def serialize_code(value: object) -> tuple[bytes, str, str, str]:
@@ -90,9 +93,12 @@ def _serialize_with_modules(
             if any("__subclasses__" in list_code_names(function.__code__) for function in pickler.functions):
                 pickler = create_pickler(stores_subclasses=True)
                 code = pickler.serialize_value(value)
-            if pickler.installed_objects.has_shared_container(pickler.memo.copy().keys()):
+            copies_containers = pickler.installed_objects.has_shared_container(pickler.memo.copy().keys())
+            preloaded_names = pickler.find_preloaded_names()
+            if copies_containers or preloaded_names:
                 pickler = create_pickler(stores_subclasses=pickler.stores_subclasses)
-                pickler.installed_objects.copies_containers = True
+                pickler.installed_objects.copies_containers = copies_containers
+                pickler.preloaded_names = preloaded_names
                 code = pickler.serialize_value(value)
             digest = unordered_digest = similarity_digest = xxhash.xxh3_128_hexdigest(code)
             # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
@@ -147,6 +153,21 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._probe = _VariableProbe(local_modules) if omits_unpicklable else None
         self._pickle_errors: dict[tuple[str, str], str] = {}
         """Of the variables that are not stored, by module name and variable name."""
+        self._constructed_classes: set[type] = set()
+        """The classes of the instances that need a stored __new__ or __init__, and their stored bases."""
+        self._stored_constructors: dict[int, tuple[type, bool]] = {}
+        """The cache of _has_stored_constructor, by the class's id."""
+        self.preloaded_names: Mapping[type, Collection[str]] = {}
+
+    def find_preloaded_names(self) -> dict[type, set[str]]:
+        """Returns, for each class that reaches an instance of itself, the attributes to load before that instance."""
+        attributes = {cls: self.reducer_override(cls)[2][0] for cls in self._constructed_classes}
+        cyclic_names = {cls: _InstanceProbe(self, cls).find_cyclic_names(attributes[cls]) for cls in attributes}
+        return {
+            cls: _find_independent_names(attributes[cls], {n for b in cls.__mro__ for n in cyclic_names.get(b, ())})
+            for cls in attributes
+            if cyclic_names[cls]
+        }
 
     def serialize_value(self, value: object) -> bytes:
         # Pickle reduces each view after value, when its dictionary is complete.
@@ -200,15 +221,37 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return object.__new__, (type(item),), item.__getstate__()
         reduction = self.installed_objects.reduce_object(item) or self._decorator_objects.reduce_object(item)
         reduction = reduction or _reduce_standard_object(item)
-        if reduction is NotImplemented and self._has_stored_method(type(item), "__reduce__"):
+        if needs_constructor := reduction is NotImplemented and self._needs_constructor(item):
+            self._constructed_classes.update(filter(self._is_stored_class, type(item).__mro__))
+        if needs_constructor or (reduction is NotImplemented and self._has_stored_method(type(item), "__reduce__")):
             match item.__reduce_ex__(self.proto):
-                case type() as cls, arguments if self._has_stored_method(cls, "__init__"):
-                    return StateQueue.call_class, (self._state_queue, _find_owner(cls, "__init__"), cls, *arguments)
+                case type() as cls, arguments, *rest if self._has_stored_method(cls, "__init__"):
+                    if not rest or (not hasattr(cls, "__setstate__") and _omits_attributes(item, *rest)):
+                        arguments = self._state_queue, _find_owner(cls, "__init__"), cls, *arguments
+                        return StateQueue.call_class, arguments, *rest
         if reduction is not NotImplemented or not self._has_stored_method(type(item), "__setstate__"):
             return reduction
         if isinstance(reduction := item.__reduce_ex__(self.proto), str) or len(reduction) not in (3, 4, 5):
             return NotImplemented
         return *reduction, *[None] * (5 - len(reduction)), functools.partial(StateQueue.set_state, self._state_queue)
+
+    def _needs_constructor(self, item: Any) -> bool:
+        """Whether pickle restores item correctly only by a call of a stored __new__ or __init__."""
+        cls = type(item)
+        is_stored = functools.partial(self._has_stored_method, cls)
+        if not self._has_stored_constructor(cls) or issubclass(cls, Enum | type):
+            return False
+        if _find_owner(cls, "__new__") is not object and any(map(is_stored, (*_REDUCE_METHODS, "__getnewargs_ex__"))):
+            return True  # The constructor may compute the content of a built-in base.
+        if any(_find_owner(cls, name) is not object for name in _REDUCE_METHODS):
+            return _omits_attributes(item, *item.__reduce_ex__(self.proto)[2:])
+        return is_stored("__getnewargs__") and "_fields" not in vars(_find_owner(cls, "__getnewargs__"))
+
+    def _has_stored_constructor(self, cls: type) -> bool:
+        if id(cls) not in self._stored_constructors:
+            is_stored = any(self._has_stored_method(cls, name) for name in ("__new__", "__init__", "__reduce__"))
+            self._stored_constructors[id(cls)] = cls, is_stored
+        return self._stored_constructors[id(cls)][1]
 
     def _has_stored_method(self, cls: type, name: str) -> bool:
         owner = _find_owner(cls, name)
@@ -248,7 +291,11 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         has_own_hash = inherits_hash or attributes.get("__hash__") is not None
         self._has_hash_methods |= has_own_hash
         rest = *rest[:-1], functools.partial(complete_class, rest[-1])
-        rest = *rest[:-1], functools.partial(StateQueue.complete_class, self._state_queue, rest[-1])
+        queue = self._state_queue
+        if names := self.preloaded_names.get(cls):  # Pickle loads the state setter before the state.
+            preloaded = {name: value for name, value in attributes.items() if name in names}
+            queue = _DeferredCall(StateQueue.preload_attributes, (queue, cls, preloaded))
+        rest = *rest[:-1], functools.partial(StateQueue.complete_class, queue, rest[-1])
         constructor, definition = StateQueue.create_class, [self._state_queue, constructor, *definition]
         return create_class, (has_own_hash, constructor, *definition, None, extra), (attributes, hashed_state), *rest
 
@@ -313,6 +360,59 @@ class _VariableProbe(_CodePickler):
 
     def _reduce_module(self, module: types.ModuleType) -> tuple[Any, ...]:
         return types.ModuleType, (module.__name__,)
+
+
+class _InstanceProbe(_CodePickler):
+    """Pickles each attribute of a class separately, to find those that reach an instance that needs its constructor."""
+
+    def __init__(self, pickler: _CodePickler, cls: type) -> None:
+        super().__init__(list(pickler._local_modules), stores_subclasses=pickler.stores_subclasses)
+        self._class, self._probe = cls, pickler._probe
+
+    def find_cyclic_names(self, attributes: Mapping[str, object]) -> set[str]:
+        names = set()
+        for name, value in attributes.items():
+            try:
+                self.dump(value)
+            except Exception:  # An object's __reduce__ may raise anything.
+                names.add(name)
+                self.clear_memo()
+            self._file.seek(0)
+        return names
+
+    def reducer_override(self, item: Any) -> Any:
+        if isinstance(item, type) and item in self._class.__mro__ and self._is_stored_class(item):
+            return object, ()
+        if self._class in type(item).__mro__ and self._needs_constructor(item):
+            raise pickle.PicklingError(f"{self._class.__name__} reaches an instance of itself")
+        return super().reducer_override(item)
+
+
+def _find_independent_names(attributes: Mapping[str, object], cyclic_names: set[str]) -> set[str]:
+    """Returns the other names of attributes, except the methods that use one of cyclic_names, even indirectly."""
+    users = {name for name, value in attributes.items() if not cyclic_names.isdisjoint(_list_method_names(value))}
+    if users <= cyclic_names:
+        return attributes.keys() - cyclic_names.union(_UNPRELOADED_ATTRIBUTES)
+    return _find_independent_names(attributes, cyclic_names | users)
+
+
+def _list_method_names(value: object) -> set[object]:
+    """Returns the names in the code of a method, and its constants, which it may pass to getattr."""
+    if isinstance(value, property):
+        return _list_method_names(value.fget) | _list_method_names(value.fset)
+    if isinstance(value, classmethod | staticmethod | CACHE_WRAPPER_TYPE):
+        return _list_method_names(value.__wrapped__)
+    if not isinstance(value, types.FunctionType):
+        return set()
+    code = value.__code__
+    return {*list_code_names(code), *code.co_consts, *_list_method_names(vars(value).get("__wrapped__"))}
+
+
+def _omits_attributes(item: object, state: object = None, *_items: object) -> bool:
+    """The parameters after item are the result of its __reduce__, without the callable and its arguments."""
+    names = {name for base in type(item).__mro__ for name in vars(base).get("__slots__", ())}
+    names.update(vars(item) if type(item).__dictoffset__ else ())
+    return not names.issubset(state if isinstance(state, dict) else ())
 
 
 def _get_module(function: types.FunctionType) -> types.ModuleType | None:

@@ -6,6 +6,7 @@ import errno
 import functools
 import inspect
 import os
+import re
 import reprlib
 import sys
 import threading
@@ -45,6 +46,8 @@ class ResultTypeError(TypeError):
 
 
 _ROW_INDEPENDENT_ERRORS = (MemoryError, ImportError, NameError, UsageError, ResultTypeError)
+_MISSING_DEFINITION_PATTERN = re.compile(r"Can't get attribute '.+' on <module |module '__main__' has no attribute ")
+"""The AttributeError of an unpickler that does not find a class or function in the worker's module."""
 _SYSTEM_ERROR_TYPES = (FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError, ConnectionError)
 _SYSTEM_ERROR_TEXTS = tuple(
     os.strerror(getattr(errno, name))
@@ -251,7 +254,10 @@ def _can_depend_on_row(cause: BaseException) -> bool:
     if _precedes_argument_use(cause) or is_required_call_error(_list_user_frames(cause)):
         return False
     return not any(
-        isinstance(error, _ROW_INDEPENDENT_ERRORS) or _is_system_error(error) or _is_loader_error(error)
+        isinstance(error, _ROW_INDEPENDENT_ERRORS)
+        or (isinstance(error, AttributeError) and _MISSING_DEFINITION_PATTERN.match(str(error)))
+        or _is_system_error(error)
+        or _is_loader_error(error)
         for error in _list_causes(cause)
     )
 

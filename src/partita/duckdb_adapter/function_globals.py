@@ -1,12 +1,15 @@
 """The global variables of a stored function. Stored function code refers to this module by name."""
 
-import importlib
+import functools
+import importlib.util
+import operator
 import pickle
 import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator, MutableMapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from enum import Enum
 from numbers import Number
 from types import FunctionType, ModuleType, NoneType, SimpleNamespace
 from typing import Any, NoReturn
@@ -31,7 +34,7 @@ _initial_digests: dict[tuple[str, str], int | None] = {}
 """Of installed modules' variables before any function ran in this process, by module name and variable name."""
 _copies: list["_VariableCopy"] = []
 _unstored_read_errors: set[str] = set()
-"""The messages that placeholders and guard_hash_calls have raised. The function may have caught them."""
+"""The messages that placeholders and guards have raised. The function may have caught them."""
 
 
 class ModuleOverlay(dict[str, Any]):
@@ -178,6 +181,43 @@ def build_hash_function(program_seed: str) -> Callable[[object], int]:
 
 def _is_numeric(item: object) -> bool:
     return all(map(_is_numeric, item)) if isinstance(item, tuple | frozenset) else isinstance(item, Number | None)
+
+
+def guard_comparisons(cls: type) -> None:
+    """Fails the job if == rejects an operand because it is an instance of the worker's copy of the stored class cls."""
+    method: Any = cls.__eq__
+    is_plain_enum = issubclass(cls, Enum) and bool(cls.__members__) and method is object.__eq__
+    if not (is_plain_enum or isinstance(vars(cls).get("__eq__"), FunctionType)) or not _has_importable_module(cls):
+        return
+
+    @functools.wraps(method)
+    def compare_operands(self: object, other: object, *arguments: object, **options: object) -> object:
+        result = method(self, other, *arguments, **options)
+        if result is NotImplemented and type(other) is not type(self) and _is_imported_copy(type(other), type(self)):
+            message = (
+                f"the function compares instances of two copies of {cls.__module__}.{cls.__qualname__}: one is stored "
+                "with the job, and a pickle or an import in a function's body has loaded the other. Load the pickle "
+                "and import the module at the top level of your program."
+            )
+            _unstored_read_errors.add(message)
+            raise UsageError(message)
+        return result
+
+    type.__setattr__(cls, "__eq__", compare_operands)
+
+
+def _has_importable_module(cls: type) -> bool:
+    with suppress(ImportError, ValueError):  # A module without __spec__.
+        package_name = str(cls.__module__).partition(".")[0]  # For a submodule, find_spec would import the package.
+        return package_name != "__main__" and importlib.util.find_spec(package_name) is not None
+    return False
+
+
+def _is_imported_copy(cls: type, stored_class: type) -> bool:
+    if cls.__qualname__ == stored_class.__qualname__ and cls.__module__ == stored_class.__module__:
+        with suppress(AttributeError):
+            return operator.attrgetter(cls.__qualname__)(sys.modules.get(cls.__module__)) is cls
+    return False
 
 
 def guard_globals(variables: dict[str, Any], submitted_names: frozenset[str]) -> dict[str, Any]:

@@ -5,10 +5,11 @@ Pickle creates a class empty and loads its attributes afterwards. They may reach
 
 import inspect
 from abc import ABCMeta
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from types import FunctionType
 from typing import Any
 
+from partita.duckdb_adapter.function_globals import guard_comparisons
 from partita.model.errors import PermanentTaskError
 
 
@@ -29,15 +30,22 @@ class StateQueue:
         self._incomplete_classes[id(cls)] = cls
         return cls
 
+    def preload_attributes(self, cls: type, attributes: Mapping[str, object]) -> "StateQueue":
+        """Sets the attributes that reach no instance, so that pickle can call the constructor. Returns self."""
+        for name, value in attributes.items():
+            type.__setattr__(cls, name, value)
+        return self
+
     def complete_class(self, set_class_state: Callable[[Any, Any], object], cls: type, state: object) -> None:
         set_class_state(cls, state)
+        guard_comparisons(cls)
         self._incomplete_classes.pop(id(cls), None)
         for instance, instance_state in self._pending_states.pop(id(cls), ()):
             self._restore_or_defer_state(instance, instance_state)
 
     def call_class(self, init_owner: type, cls: type, *arguments: Any) -> object:
-        """For an instance that has no state, so that only the __init__ of init_owner sets its attributes."""
-        if id(init_owner) in self._incomplete_classes:
+        """For an instance whose state lacks attributes that the __init__ of init_owner sets."""
+        if id(init_owner) in self._incomplete_classes and "__init__" not in vars(init_owner):
             raise PermanentTaskError(
                 f"a function cannot be loaded, because {init_owner.__name__} refers to an instance whose __reduce__ "
                 f"calls {cls.__name__}. Create that instance in the function."
