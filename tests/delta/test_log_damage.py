@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import CommitProperties, DeltaTable, Transaction, write_deltalake
 
+import partita
 from partita.client.verification import verify_path
 from partita.model.errors import PlanningError, UsageError
 from partita.storage.delta import checkpoint
@@ -359,6 +360,16 @@ def test_deletion_vector_that_is_restored_after_a_full_refresh_adds_no_rows(craw
     assert crawl.run_job().reused_row_count == row_count
     vacuum_table(crawl.table_path, 0)
     assert crawl.run_job().reused_row_count == row_count
+    assert_table_equals(crawl.table_path, crawl.query)
+
+
+def test_full_refresh_with_early_staging_writes_the_checkpoint_of_the_damaged_version(crawl):
+    restore_entry = damage_deletion_vector(crawl)
+    with partita.connect(slots=1) as session:
+        session.sql(crawl.query).write_delta(crawl.table_path, overwrite=True, full_refresh=True)
+    for name in (f"{2:020}.checkpoint.parquet", "_last_checkpoint"):
+        (crawl.table_path / "_delta_log" / name).unlink()
+    restore_entry()
     assert_table_equals(crawl.table_path, crawl.query)
 
 

@@ -138,10 +138,15 @@ def stage_output(
     if partial_output is not None and (intent := _complete_output(store, result, partial_output)):
         return intent
     staging = create_staging_directory(store, epoch, spec.overwrite, has_link_permit=False)
-    content = get_committer(spec.settings).arrange_files(result, staging.commit_id)
-    if isinstance(plan.sink, TableSink) and spec.settings.table and spec.settings.table.full_refresh:
-        prepare_full_refresh(store.storage, plan.sink, snapshots)
-    return stage_directory(store, staging, result, content, ())
+    return stage_directory(store, staging, result, _prepare_content(store, result, staging.commit_id), ())
+
+
+def _prepare_content(store: JobStore, result: JobResult, commit_id: str) -> StagedContent:
+    settings, sink = result.spec.settings, result.plan.sink
+    content = get_committer(settings).arrange_files(result, commit_id)
+    if isinstance(sink, TableSink) and settings.table and settings.table.full_refresh:
+        prepare_full_refresh(store.storage, sink, result.snapshots)
+    return content
 
 
 @translate_storage_errors()
@@ -238,7 +243,7 @@ def _complete_output(store: JobStore, result: JobResult, partial_output: Partial
         return None
     linked_files = list(filter(_should_link, (*partial_output.linked_files, *pending_files)))
     obsolete_names = [committer.name_file(file, staging.commit_id) for file in linked_files if file.path not in paths]
-    content = committer.arrange_files(result._replace(has_linked_files=bool(linked_files)), staging.commit_id)
+    content = _prepare_content(store, result._replace(has_linked_files=bool(linked_files)), staging.commit_id)
     # A compacted file is named after another attempt than its neighbours in the key range.
     is_ordered = any(output.is_ordered for output in result.plan.sink.outputs)
     is_misordered = is_ordered and any(a > b for a, b in itertools.pairwise(content.files))
