@@ -12,7 +12,7 @@
 | So did a query with a column named `today` | The name counted as the clock | `today`, `now` and `ago` need parentheses |
 
 **Later.** `bug-overlapping-append-exemptions.md` reverts the first and third fix, which let retries double rows. An update was
-still refused after such a `resume` and `gc` (`bug-update-refused-after-resume-and-gc.md`).
+still refused after such a `resume` and `gc` (`bug-writes-after-resume-and-gc.md`).
 
 **Cost.** Not measured. **Tests.** `tests/delta/test_repeated_rows.py` and `test_resumed_writes.py`.
 

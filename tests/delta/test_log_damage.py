@@ -63,6 +63,16 @@ def test_damaged_entry_is_reported_and_stops_vacuum(path, version, change):
     assert len(list(path.glob("_data/*/*.data"))) == 3
 
 
+def test_delta_scan_refuses_only_the_versions_that_a_truncated_entry_affects(path):
+    append_days(path)
+    change_entry(path, 1, lambda entry: entry[: entry.index(b'{"add"')])
+    with pytest.raises(PlanningError, match=r"1\.json: does not match"):
+        TableJob(f"FROM delta_scan('{path}')", path.with_name("copy"))
+    assert TableJob(f"FROM delta_scan('{path}', version = 0)", path.with_name("copy")).commit().row_count == 9
+    TableJob("SELECT 9::BIGINT AS id, 'day3' AS day", path, options=", PARTITION_BY day", full_refresh=True).commit()
+    assert TableJob(f"FROM delta_scan('{path}')", path.with_name("copy")).commit().row_count == 1
+
+
 def test_damaged_schema_is_reported_after_its_manifest_was_removed(path):
     for value in (1, 2):
         TableJob(f"SELECT {value} AS score", path).commit()

@@ -77,3 +77,21 @@ def test_next_update_runs_after_resume_and_gc(cluster, session, path, is_table):
     duckdb.execute(f"COPY (SELECT 8 AS id) TO '{path}.batch.parquet'")
     add_batch()
     assert output.read_ids() == [0, 7, 8]
+
+
+def test_resumed_append_is_applied_once_after_a_later_batch_and_gc(cluster, session, path, tmp_path):
+    def append_batch():
+        append_query(session, path, f"FROM '{tmp_path}/input/*.parquet'")
+
+    (input_directory := tmp_path / "input").mkdir()
+    job_id = resume_after_repair(cluster, input_directory / "batch", append_batch, has_listings=True)
+    input_directory.rename(tmp_path / "first")
+    input_directory.mkdir()
+    write_batches(input_directory / "batch", 4)
+    append_batch()
+    input_directory.rename(tmp_path / "second")
+    (tmp_path / "first").rename(input_directory)
+    collect_garbage(cluster.storage, time.time() + 1, retention_seconds=0)
+    with expect_refusal(job_id, "was resumed"):
+        append_batch()
+    assert read_ids(path) == [1, 2, 3, 4]

@@ -1,5 +1,6 @@
 """Retries of writes that an earlier release committed."""
 
+import json
 import os
 from unittest import mock
 
@@ -13,7 +14,7 @@ from partita.storage.delta.snapshot import TXN_TIMESTAMP_MILLISECONDS
 from partita.storage.job_store import JobStore
 from partita.storage.layout import UNREPORTED_PREFIX
 from partita.storage.submission import submit_job
-from tests.delta.test_changed_retries import UNKNOWN_FUNCTION_PATTERN, set_manifest_release
+from tests.delta.test_changed_retries import UNKNOWN_FUNCTION_PATTERN, NightlyOutput, set_manifest_release
 from tests.delta.test_overlapping_appends import (
     append_maximum,
     append_next_batch,
@@ -140,6 +141,34 @@ def test_named_retry_with_a_function_ends_the_refusals_after_an_append_of_releas
 
 def remove_txn_action(entry_path):
     entry_path.write_text("".join(line for line in entry_path.read_text().splitlines(True) if '"txn"' not in line))
+
+
+def remove_write_identity(manifest_path):
+    """0.4.0 recorded only the job's id and script."""
+    manifest_path.write_text(json.dumps(json.loads(manifest_path.read_text()) | {"writes": {}}))
+
+
+@pytest.mark.parametrize("is_append", [False, True])
+def test_local_retry_of_a_write_of_release_0_4_is_refused(path, is_append):
+    def add_batch():
+        if is_append:
+            append_query(session, path, "FROM '{path}-batch.parquet'")
+        else:
+            output.write_query(f"FROM {{own}} UNION ALL FROM '{path}-batch.parquet'")
+
+    with partita.connect(slots=1) as session:
+        output = NightlyOutput(session, path, is_append)
+        output.add_ids([0])
+        rewrite_batch(path, 1)
+        add_batch()
+        remove_write_identity(max(path.rglob("_manifest.json")))
+        if is_append:
+            remove_txn_action(path / f"_delta_log/{1:020}.json")
+        with expect_refusal(reason="an earlier release"):
+            add_batch()
+        rewrite_batch(path, 2)
+        add_batch()
+        assert (read_ids(path) if is_append else output.read_ids()) == [0, 1, 2]
 
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])

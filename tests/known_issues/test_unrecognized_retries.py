@@ -7,9 +7,12 @@ from contextlib import suppress
 
 import pytest
 
+import partita
 from partita.model.errors import UsageError
+from tests.delta.test_changed_retries import NightlyOutput
 from tests.delta.test_overlapping_appends import append_query, write_batches
 from tests.delta.test_repeated_writes import cluster, commit_unreported_write, path, read_ids, session
+from tests.delta.test_retries_after_upgrade import remove_write_identity
 
 __all__ = ["cluster", "path", "session"]
 
@@ -36,6 +39,20 @@ def test_retry_with_a_new_lookup_file_is_applied_once_after_a_monitor_has_waited
     with suppress(UsageError):
         append_query(session, path, query)
     assert read_ids(path) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the replaced manifest had the job's script")
+def test_local_update_of_release_0_4_is_applied_once_after_a_later_update(path):
+    write_batches(path, 1, 2)
+    with partita.connect(slots=1) as session:
+        output = NightlyOutput(session, path, False)
+        output.add_ids([0])
+        output.write_query(query := f"FROM {{own}} UNION ALL FROM '{path}-1.parquet'")
+        remove_write_identity(path / "_manifest.json")
+        output.write_query(f"FROM {{own}} UNION ALL FROM '{path}-2.parquet'")
+        with suppress(UsageError):
+            output.write_query(query)
+        assert output.read_ids() == [0, 1, 2]
 
 
 APPEND_PROGRAM = """

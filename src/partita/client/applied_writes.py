@@ -19,6 +19,7 @@ from partita.model.plan import TableSink
 from partita.model.status import JobStatus
 from partita.storage.acknowledgements import is_acknowledged, is_claimed
 from partita.storage.committer import get_committer
+from partita.storage.delta.identity import list_job_ids_without_txn
 from partita.storage.delta.log import get_commit_directory
 from partita.storage.delta.snapshot import read_latest_snapshot
 from partita.storage.output_path import open_mount
@@ -27,7 +28,7 @@ from partita.storage.submission import list_open_job_ids
 
 _CHANGED_REQUEST_REASON = "while only its input or code differs"
 _MAX_COMPARED_SCRIPT_COUNT = 20
-"""Bounds the manifests of 0.5.0 that one submission reads."""
+"""Bounds the manifests of earlier releases that one submission reads."""
 
 
 def find_applied_request(storage: PosixStorage, request: JobRequest, script: Script, job_id: str) -> JobStatus | None:
@@ -124,7 +125,7 @@ def find_retried_job(
             if request.may_accumulate:
                 _check_similar_write(storage, script, planned, writes)
                 _check_overlapping_append(storage, request, script, planned, writes)
-                _check_earlier_release_append(storage, request, script, planned, writes)
+                _check_earlier_release_write(storage, request, script, planned, writes)
             return None
         job = JobClient.find(storage, job_id := job_ids[-1])
         if job and job.store.read_existing_history().state in ("failed", "expired", "cancelled"):
@@ -216,28 +217,40 @@ def _check_overlapping_append(
         raise AmbiguousWriteError(job_id, "it has already appended rows from some of these input files")
 
 
-def _check_earlier_release_append(
+def _check_earlier_release_write(
     storage: PosixStorage,
     request: JobRequest,
     script: Script,
     planned: PlannedRequest,
     writes: Mapping[str, WriteIdentity],
 ) -> None:
-    """Like _check_overlapping_append, if 0.5.0 made the latest append of the script. It did not record its input."""
+    """Raises AmbiguousWriteError if planned may repeat the latest write of its script, made by an earlier release.
+
+    Without a record of its input, every file that is older than its manifest counts as read.
+    """
     spec = planned.spec
-    if request.overwrite or any(write.query_digest == spec.query_digest for write in writes.values()):
+    if any(write.query_digest == spec.query_digest for write in writes.values()):
         return
-    job_ids = [  # The digests of functions have changed since 0.5.0.
+    job_ids = []
+    if request.settings.table:
+        with open_mount(storage, spec.output_path) as location:
+            job_ids = list_job_ids_without_txn(*location, _MAX_COMPARED_SCRIPT_COUNT)
+    job_ids += [  # The digests of functions have changed since 0.5.0.
         job_id
         for job_id, write in writes.items()
-        if not write.query_digest and (request.functions or write.request_digest == spec.request_digest)
+        if not write.query_digest and (request.functions or write.request_digest in ("", spec.request_digest))
     ]
-    for job_id in reversed(job_ids[-_MAX_COMPARED_SCRIPT_COUNT:]):
+    manifest_count = _MAX_COMPARED_SCRIPT_COUNT if request.settings.table else 1
+    for job_id in reversed(job_ids[-manifest_count:]):
         manifest = find_write_manifest(storage, request, spec.output_path, job_id)
         if manifest and manifest.script == request.script:
             older_paths = find_older_paths(planned.other_inputs, manifest.created_at)
-            if repeats_appended_rows(script, planned, manifest, older_paths):
-                raise AmbiguousWriteError(job_id, "an earlier release ran it after some input files were last modified")
+            if request.overwrite:
+                may_repeat = all(file.path in older_paths for file in planned.other_inputs)
+            else:
+                may_repeat = not planned.other_inputs or repeats_appended_rows(script, planned, manifest, older_paths)
+            if may_repeat:
+                raise AmbiguousWriteError(job_id, "an earlier release did not record whether it read the same input")
             return
 
 

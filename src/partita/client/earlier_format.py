@@ -48,17 +48,18 @@ def list_unreported_job_ids(storage: PosixStorage) -> list[str]:
 def find_repeated_write(
     storage: PosixStorage, request: JobRequest, script: Script, planned: PlannedRequest
 ) -> str | None:
-    """Returns the id of a committed unnamed job of 0.5.0 that request may repeat."""
+    """Returns the id of a committed job of an earlier release that request may repeat."""
     spec = planned.spec
     markers = {marker.job_id: marker for marker in _list_markers(storage, spec.output_path)}
     is_latest, has_later_named_write = True, False
     for job_id, write in reversed(list_applied_writes(storage, request, spec.output_path).items()):
         is_latest &= write.query_digest != spec.query_digest
         has_later_named_write |= bool(write.query_digest) and not write.retry_digests
-        if write.query_digest or write.is_replaced or not write.request_digest:
+        if write.query_digest or write.is_replaced:
             continue
         is_same_request = write.request_digest == spec.request_digest
-        if not (is_same_request or request.functions):  # The digests of functions have changed since 0.5.0.
+        # The digests of functions have changed since 0.5.0, and 0.4.0 recorded no digest.
+        if write.request_digest and not (is_same_request or request.functions):
             continue
         job = JobClient.find(storage, job_id) if is_latest else None
         if marker := markers.get(job_id):
@@ -76,7 +77,8 @@ def find_repeated_write(
                 return job_id
         elif job:
             if job.spec.script == request.script:
-                if job.spec.input_digest and may_have_same_input(job, planned.other_inputs):
+                may_be_unnamed = job.spec.input_digest or not write.request_digest
+                if may_be_unnamed and may_have_same_input(job, planned.other_inputs):
                     return job_id
                 is_latest = False
         elif is_same_request:

@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 
 import duckdb
 from msgspec.structs import replace
@@ -16,9 +17,11 @@ from partita.sources.errors import translate_duckdb_error, translate_os_error
 from partita.sources.estimates import estimate_source
 from partita.sources.versions import read_file_version, wait_for_late_times
 from partita.storage.delta.features import check_readable
-from partita.storage.delta.log import LOG_DIRECTORY, is_own_file, list_versions, resolve_log_path
+from partita.storage.delta.log import DATA_DIRECTORY, LOG_DIRECTORY, is_own_file, list_versions, resolve_log_path
+from partita.storage.delta.log_check import check_log
 from partita.storage.delta.schema import parse_type
 from partita.storage.delta.snapshot import TableSnapshot, read_snapshot
+from partita.storage.interface import is_present
 from partita.storage.posix import PosixStorage
 from partita.storage.real_paths import resolve_real_path
 
@@ -48,6 +51,9 @@ def resolve_delta_scan(
             version = latest_versions.setdefault(resolve_real_path(storage.directory), versions[-1])
         snapshot = read_snapshot(storage, storage.directory, version)
         check_readable(snapshot)
+        with suppress(PermissionError):  # A reader needs no access to the files of earlier versions.
+            if is_present(storage, DATA_DIRECTORY):
+                check_log(storage, snapshot, version, is_recent_only=True)
         files = _normalize_partition_values(snapshot)
         listing = tuple(storage.run_parallel(lambda file: _describe_file(snapshot.path, file), files))
         foreign_files = [file for file, entry in zip(listing, files, strict=True) if not is_own_file(entry.log_path)]

@@ -98,8 +98,7 @@ def _needs_listings(store: JobStore, history: JobHistory) -> bool:
     """Only they tell the next batch from the retry of a write that is unreported, or was resumed with other files."""
     with suppress(CorruptRecordError):  # A damaged specification must not keep the listings.
         if history.state == "committed" and (spec := store.read_spec()).retry_digests:
-            is_resumed_update = spec.overwrite and bool(history.get_run_options(spec).replaced_files)
-            return is_resumed_update or not is_claimed(store, history)
+            return bool(history.get_run_options(spec).replaced_files) or not is_claimed(store, history)
     return False
 
 

@@ -49,6 +49,16 @@ def find_applied_write(storage: Storage, table_path: str, job_id: str) -> Applie
     return _find_unlogged_write(storage, table_path, job_id, other_versions, versions)
 
 
+@translate_storage_errors()
+def list_job_ids_without_txn(storage: Storage, table_path: str, max_version_count: int) -> list[str]:
+    """Return the jobs of the last max_version_count versions that have no txn action, such as those of 0.4.0."""
+    if (snapshot := read_latest_snapshot(storage, table_path, includes_files=False)) is None:
+        return []
+    versions = sorted(set(log.list_versions(storage, table_path)) - _parse_transactions(snapshot).keys())
+    markers = (_read_marker(storage, table_path, version) for version in versions[-max_version_count:])
+    return [marker.job_id for marker in markers if marker]
+
+
 def _parse_transactions(snapshot: TableSnapshot) -> dict[int, tuple[str, WriteIdentity]]:
     """Return the job id and the identity, by ascending version."""
     writes = {}
