@@ -180,7 +180,7 @@ def test_job_id_without_a_permanent_txn_action_outlives_vacuum_and_log_cleanup(p
         entry_path.write_text(entry_path.read_text().replace(str(TXN_TIMESTAMP_MILLISECONDS), "1"))
         if release == "0.4.0":
             remove_txn_action(entry_path)
-        session.sql(f"FROM delta_scan('{path}')").write_delta(path, overwrite=True, full_refresh=True)
+        session.sql("SELECT 1 AS id").write_delta(path, overwrite=True, full_refresh=True)
         for name in (f"{1:020}.checkpoint.parquet", "_last_checkpoint"):  # It would keep the txn action.
             (path / "_delta_log" / name).unlink()
         partita.vacuum_table(path, 0)

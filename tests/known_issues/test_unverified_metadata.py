@@ -4,9 +4,11 @@ import json
 
 import pytest
 
-import partita
 from partita.client.verification import verify_path
+from tests.cli.test_storage_copies import write_script
 from tests.delta.test_log_damage import append_days
+from tests.support.command import run_command
+from tests.support.local_job import SMALL_CLUSTER
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unfinished commit leaves the same files")
@@ -18,8 +20,8 @@ def test_loss_of_the_last_log_entry_is_reported(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty bucket leaves the same gap")
 def test_damaged_key_range_is_reported(tmp_path):
-    with partita.connect(slots=1) as session:
-        session.sql("FROM range(1000) t(id)").write_parquet(path := tmp_path / "output", bucket_output_by=["id"])
+    script_path = write_script(tmp_path / "job.sql", "FROM range(1000) t(id)", path := tmp_path / "output")
+    run_command("run", script_path, "--bucket-output-by", "id", *SMALL_CLUSTER)
     manifest = json.loads((path / "_manifest.json").read_text())
     manifest["files"][0]["key_range"][1] //= 2
     (path / "_manifest.json").write_text(json.dumps(manifest))
