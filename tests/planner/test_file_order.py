@@ -107,3 +107,32 @@ def test_order_passes_an_unpartitioned_window_in_a_correlated_subquery(check_row
     rows = f"(SELECT id, count(*) OVER () AS n FROM {rows}) WHERE n > 1"
     template = f"SELECT id, (SELECT {function}(id {{}}) FROM {rows}) FROM pages p WHERE id < 9"
     check_rows(template.format(""), template.format("ORDER BY id DESC"))
+
+
+@pytest.mark.parametrize(
+    "lateral",
+    [
+        "unnest([language, 3 + host]) t(tag)",
+        "unnest([language, 3 + host]) WITH ORDINALITY t(tag, ordinal)",
+        "range(language) t(tag)",
+        "LATERAL (FROM (SELECT unnest([language, 3 + host]) AS tag) WHERE tag <> 1)",
+        "unnest([language, 3 + host]) t(n), unnest([2 * n, 2 * n + 1]) u(tag)",
+        "LATERAL (SELECT host + 1 AS tag)",
+        "LATERAL (SELECT max(n) AS tag FROM unnest([language, host]) t(n))",
+    ],
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT id, tag FROM {rows} {order} LIMIT 5",
+        "SELECT DISTINCT ON (tag) id, tag FROM {rows} {order}",
+        "SELECT host, list([id, tag] {order}) AS tags FROM {rows} GROUP BY host",
+        "SELECT id, tag FROM {rows} {order} {limit}",
+    ],
+)
+def test_order_passes_a_lateral_unnest_or_lookup(check_rows, template, lateral):
+    rows = f"(FROM pages ORDER BY score DESC), {lateral}"
+    check_rows(
+        template.format(rows=rows, order="", limit=""),
+        template.format(rows=rows, order="ORDER BY score DESC, id, tag", limit="LIMIT 9999"),
+    )
