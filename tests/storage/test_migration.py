@@ -89,6 +89,21 @@ def test_first_in_place_update_fails_because_it_has_no_precondition(cluster):
         migrate_job(store)
 
 
+def test_update_through_file_links_fails_because_it_has_no_precondition(cluster):
+    write_file("output/a.parquet", "SELECT 1 AS id")
+    os.symlink("output/a.parquet", "link-0.parquet")
+    store = submit_earlier_job(cluster, "FROM 'link-*.parquet'", overwrite=True)
+    with pytest.raises(PlanningError, match="could replace rows of another job"):
+        migrate_job(store)
+
+
+def test_overwrite_with_links_to_other_files_is_migrated(cluster):
+    write_file("output-old/a.parquet", "SELECT 1 AS id")
+    os.symlink("output-old/a.parquet", "link-0.parquet")
+    submit_earlier_job(cluster, "FROM 'link-*.parquet'", overwrite=True)
+    assert finish_job(cluster) == [(1,)]
+
+
 def test_overwrite_that_cannot_match_its_output_is_migrated(cluster):
     write_file("other/a.parquet", "SELECT 1 AS id")
     submit_earlier_job(cluster, "FROM 'other/*.parquet'", overwrite=True)

@@ -5,6 +5,7 @@ The driver runs this module as a process, with the storage directory and the job
 
 import os
 import re
+import stat
 import sys
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
@@ -30,6 +31,7 @@ from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.interface import translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
+from partita.storage.real_paths import read_file_mode, resolve_real_path
 
 _SubmittedInputs = Sequence[tuple[SourceSummary, Sequence[ListedFile]]]
 _HOME_PREFIX = "~/"
@@ -53,6 +55,9 @@ def migrate_job(store: JobStore) -> None:
     has_read_output = spec.preconditions.commit_id is not None or any(
         path.startswith(f"{spec.output_path}/") for path in submitted_files
     )
+    lacks_precondition = spec.overwrite and not spec.settings.table and not has_read_output
+    if lacks_precondition:
+        _refuse_output_links(list(submitted_files), spec.output_path)
 
     def resolve_submitted_source(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]
@@ -66,7 +71,7 @@ def migrate_job(store: JobStore) -> None:
         else:
             _restore_base_directories(summary.sources, paths)
             source, listing = resolve_source(connection, function_name, paths, options)
-        if spec.overwrite and not spec.settings.table and not has_read_output and may_match_output(source, script):
+        if lacks_precondition and may_match_output(source, script):
             raise _ChangedMeaningError(
                 f"its input covers {spec.output_path}, which was absent, so it could replace rows of another job"
             )
@@ -129,6 +134,13 @@ def _refuse_ambiguous_dataset_names(query: str) -> None:
     uses = Counter(_DATASET_NAME.findall(query))
     if any(dot and uses[name, ""] > 1 for name, dot in uses):
         raise _ChangedMeaningError("its query may have confused two equal datasets")
+
+
+def _refuse_output_links(paths: Sequence[str], output_path: str) -> None:
+    prefix = f"{resolve_real_path(output_path)}/"
+    for path in paths:
+        if stat.S_ISLNK(read_file_mode(path, follow_symlinks=False)) and resolve_real_path(path).startswith(prefix):
+            raise _ChangedMeaningError(f"its input {path} links to its output, so it could replace rows of another job")
 
 
 def _select_later_paths(paths: Sequence[str], spec: JobSpec) -> set[str]:
