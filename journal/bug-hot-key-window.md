@@ -39,5 +39,6 @@ The former is still no selection in the registry, because late materialization w
 
 **Still open** (`tests/known_issues/test_task_memory.py`). `string_agg` needs the values themselves. So do `mode` and `median`, unless
 equal values share one reference. `list`, `max(text, n)` and `arg_max(x, key, n)` of a nested `x` were not tried.
+Nor was a wide default of a narrow value, as in `lag(url, 1, text)`, which a tester of the core (a model) found.
 
 **Tests.** `tests/execution/test_wide_sorts.py`.

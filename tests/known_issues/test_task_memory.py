@@ -25,7 +25,7 @@ def count_result_rows(query, tmp_path, **settings):
 
 
 @pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="DuckDB sorts the wide values that a window inspects")
-@pytest.mark.parametrize("aggregate", ["string_agg(text)", "list(text)"])
+@pytest.mark.parametrize("aggregate", ["string_agg(text)", "list(text)", "lag(url, 1, text)"])
 def test_window_aggregates_wide_text_of_a_hot_key(tmp_path, aggregate):
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
     call = f"{aggregate} OVER (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"
