@@ -17,6 +17,7 @@ which has the types of a row.
 and the reader's header does not, including under `auto_detect = false`. A tester of the CSV fixes (a model) found that this refused
 a header followed by a line of units, so the detected types must now also show that rows are skipped. A later tester (a model)
 found that a table of only text then lost rows again. Such a table is refused, even with a line of units.
+A tester of the clients (a model) found that `names` for only the first columns evaded the check. Only the stated names are compared now.
 
 Other first lines that become the header are the subject of `bug-csv-lenient-header.md`.
 

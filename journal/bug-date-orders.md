@@ -34,6 +34,11 @@ that format parses all but one or 5% of this file's dates. A later tester (a mod
 month-first file of January 1 to 23 pass. Parsing with six formats also overflowed `strptime`'s cache of five. With three formats for each text
 and a cache of results, 20 files of 17,000 distinct dates take 9.3 s, and 4.3 s with `dateformat` (one run, busy machine).
 
+**Two gaps**, found by a tester of the clients (a model). Under `ignore_errors`, an ISO file after a day-first one lost all rows, because
+only ambiguous dates were compared. The job now fails if the reader returns fewer than half as many dates as a file has valid ISO ones,
+which costs two more reads for each used date column under that option (not timed). In JSON, `15-03-24` among `13-01-2024` became the
+year 24, because only dates that some format explains were compared. An unexplained year below 100 now fails the job.
+
 **Open.** A month-first file of mostly ambiguous dates, beside files that prove day-first, looks like one with stray values. Under `ignore_errors`
 its dates are swapped or dropped, as in DuckDB (`tests/known_issues/test_csv_options.py`).
 

@@ -370,3 +370,10 @@ def test_lenient_sniffer_chooses_a_delimiter_that_drops_all_rows():
     check_bad_file(f"FROM read_csv('0.csv', {options})", "Pass delim = ';'")
     actual = run_query(f"FROM read_csv('0.csv', {options}, delim = ';')")
     assert actual == [(1, "a")] * 10
+
+
+def test_stated_skip_counts_comments_above_a_partly_named_header():
+    write_files("csv", "# a\n# b\nhost,reason\n" + "a.test,spam\n" * 4)
+    template = "FROM read_csv('0.csv', comment = '#', skip = {}, header = true, names = ['host'])"
+    check_bad_file(template.format(2), "skip = 0")
+    assert run_query(template.format(0)) == [("a.test", "spam")] * 4

@@ -160,3 +160,28 @@ def test_file_with_many_contradicting_dates_fails_although_most_are_ambiguous():
     write_dates(["13/01/2024"], [f"01/{day:02}/2024" for day in range(1, 24)])
     with pytest.raises(DateFormatError, match=r"1\.csv"):
         run_query(f"SELECT day FROM {LENIENT_CSV[:-1]}, files_to_sniff = 1)")
+
+
+def test_iso_file_after_a_day_first_file_is_not_dropped():
+    write_dates(*([template.format(day) for day in range(10, 29)] for template in ("{}-01-2024", "2024-03-{}")))
+    with pytest.raises(DateFormatError, match=r"'%Y-%m-%d'.*/1\."):
+        run_query(f"SELECT day FROM {LENIENT_CSV}")
+    json_reader = f"{JSON_READER[:-1]}, ignore_errors = true, maximum_sample_files = 1)"
+    assert run_query(f"SELECT count(day), max(day) FROM {json_reader}") == [(38, date(2024, 3, 28))]
+
+
+def test_file_of_only_invalid_iso_dates_is_ignored():
+    write_dates(["2024-01-02"], ["2024-02-31", "2024-13-13", "n/a"])
+    assert run_query(f"SELECT day FROM {LENIENT_CSV[:-1]}, files_to_sniff = 1)") == [(date(2024, 1, 2),)]
+
+
+@pytest.mark.parametrize("short_year_count", [1, 100])
+def test_json_year_of_two_digits_among_those_of_four(short_year_count):
+    write_dates(["13-01-2024"] * 30 + ["15-03-24"] * short_year_count)
+    with pytest.raises(DateFormatError):
+        run_query(f"SELECT day FROM {JSON_READER}")
+
+
+def test_json_date_of_the_first_century_is_accepted():
+    write_dates(["13-01-2024", "01-01-0001"])
+    assert run_query(f"SELECT day FROM {JSON_READER}") == [(date(2024, 1, 13),), (date(1, 1, 1),)]

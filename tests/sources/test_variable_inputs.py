@@ -193,3 +193,10 @@ def test_bad_file_of_a_selected_partition_is_refused(partition_glob, query):
     Path("keys.json").write_text('{"n": 1}')
     with pytest.raises(PlanningError, match=r"day=3/0\.\w+ of SET VARIABLE"):
         evaluate_variable(query.format(partition_glob))
+
+
+@pytest.mark.parametrize(("by_name", "expected"), [("'false'", 301), ("false", 301), ("'true'", 4001), ("true", 4001)])
+def test_query_table_casts_its_flag_to_boolean(by_name, expected):
+    write_files("csv", "a,b\n1,20\n", "b,a\n300,4000\n")
+    setup = f"SET VARIABLE total = (SELECT sum(a) FROM query_table(['0.csv', '1.csv'], {by_name}));"
+    assert run_query("SELECT getvariable('total')::INTEGER", setup) == [(expected,)]

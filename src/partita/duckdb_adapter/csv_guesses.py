@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any
 
 from partita.duckdb_adapter.csv_dialects import CONTENT_ERRORS, DELIMITER_OPTIONS, CsvFile, Dialect, hash_rows
+from partita.duckdb_adapter.reader_options import evaluate_option
 from partita.duckdb_adapter.reader_sql import CSV_NAME_OPTIONS, CSV_TYPE_OPTIONS, format_type_struct
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import Column
@@ -120,8 +121,12 @@ def _count_uncommented_lines(texts: Sequence[str], dialect: Dialect) -> int:
 
 
 def _has_column_names(file: CsvFile, dialect: Dialect, line_index: int) -> bool:
-    fields = dialect.split_line(file.find_line(offset=line_index))
-    return [field.strip("\"' ").lower() for field in fields] == list(map(str.lower, dialect.column_types))
+    """The script may name only the first columns. DuckDB then takes the other names from the reader's header."""
+    fields = [field.strip("\"' ").lower() for field in dialect.split_line(file.find_line(offset=line_index))]
+    names = list(map(str.lower, dialect.column_types))
+    for option_name in file.options.keys() & CSV_NAME_OPTIONS:
+        names = names[: len(evaluate_option(file.connection, file.options, option_name, "VARCHAR[]"))]
+    return len(fields) == len(dialect.column_types) and fields[: len(names)] == names
 
 
 def _check_skipped_comments(file: CsvFile, dialect: Dialect) -> None:

@@ -6,7 +6,7 @@ the CSV rows that contradict its guess. It reports none of these formats.
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
@@ -19,6 +19,7 @@ from partita.model.date_formats import DateEvidence
 
 _DATE_PATTERN = r"^\s*(\d{1,4}[-/. ]\d\d?[-/. ]\d{1,4})"
 _AMBIGUOUS_DATE_PATTERN = r'(^|")\s*\d\d?[-/. ]\d\d?[-/. ]\d'
+_ISO_DATE_PATTERN = r"^\d{4}[-/]"
 _DATES_PER_STRAY_VALUE = 20
 _FORMAT_TEMPLATES = ("%m-%d-%Y", "%m-%d-%y", "%d-%m-%Y", "%d-%m-%y", "%Y-%m-%d", "%y-%m-%d")
 """DuckDB's candidates. Its CSV sniffer replaces the hyphen with the separator of the text."""
@@ -30,6 +31,10 @@ class DateField:
     json_path: str
     """Of the dates within the column."""
     option_name: str
+
+    @property
+    def name(self) -> str:
+        return self.column_name + self.json_path[1:].replace('"', "")
 
 
 @dataclass(frozen=True)
@@ -72,22 +77,42 @@ class DateReaders:
         formats = tuple(sorted(name for name, count in parsed_counts.items() if count == max_count))
         if formats[0].startswith("%Y"):
             return None
+        if _has_literal_short_year(text_counts, weights.keys() - actual.keys()):
+            return DateEvidence(self.path, field.name, field.option_name, formats, ())
         lossy_formats = [name for name in parsed_counts if name not in formats and actual <= expected[name]]
         applied_formats = tuple(filter(is_applied, formats)) if actual.total() and not lossy_formats else ()
         min_count = max(max_count - max(max_count // _DATES_PER_STRAY_VALUE, 1), 2)
         partial_formats = tuple(sorted(name for name in lossy_formats if parsed_counts[name] >= min_count))
-        field_name = field.column_name + field.json_path[1:].replace('"', "")
-        return DateEvidence(self.path, field_name, field.option_name, formats, applied_formats, partial_formats)
+        return DateEvidence(self.path, field.name, field.option_name, formats, applied_formats, partial_formats)
 
-    def _count_dates(self, call: str, field: DateField) -> tuple[Counter[str], Counter[str]]:
-        """Returns the number of values and the sum of their rows' weights, by the text of the date without its time."""
+    def find_dropped_iso_dates(self, field: DateField) -> DateEvidence | None:
+        """Returns None unless the job's reader returns fewer than half as many dates as the file has in ISO format."""
+        is_iso = f"regexp_matches(text, '{_ISO_DATE_PATTERN}') AND TRY_CAST(text AS TIMESTAMP) IS NOT NULL"
+        iso_sql = f"SELECT count(*), any_value(text[5]) FROM ({self._format_values(self.text_call, field)})"
+        ((iso_count, separator),) = self.connection.execute(f"{iso_sql} WHERE {is_iso}").fetchall()
+        job_sql = f"SELECT count(text) FROM ({self._format_values(self.job_call, field)})"
+        if not iso_count or self.connection.execute(job_sql).fetchall()[0][0] * 2 >= iso_count:
+            return None
+        return DateEvidence(self.path, field.name, field.option_name, ("%Y-%m-%d".replace("-", separator),), ())
+
+    def _format_values(self, call: str, field: DateField) -> str:
         json_path = quote_string("$[*]" + field.json_path[1:])  # With a wildcard, the result is always a list.
         text = f"unnest(json_extract_string(to_json([{quote_identifier(field.column_name)}]), {json_path}))"
         weight = "hash(row_number() OVER ())" if self.has_equal_rows else "1"
-        values = f"SELECT {text} AS text, {weight} AS weight FROM {call}"
+        return f"SELECT {text} AS text, {weight} AS weight FROM {call}"
+
+    def _count_dates(self, call: str, field: DateField) -> tuple[Counter[str], Counter[str]]:
+        """Returns the number of values and the sum of their rows' weights, by the text of the date without its time."""
+        values = self._format_values(call, field)
         sql = f"SELECT regexp_extract(text, '{_DATE_PATTERN}', 1), count(*), sum(weight) FROM ({values}) GROUP BY ALL"
         rows = [row for row in self.connection.execute(sql).fetchall() if row[0]]
         return Counter({row[0]: row[1] for row in rows}), Counter({row[0]: row[2] for row in rows})
+
+
+def _has_literal_short_year(texts: Iterable[str], unexplained_dates: Iterable[str]) -> bool:
+    """DuckDB's %Y also parses a year of two digits, as one of the first century."""
+    has_first_century_date = any(date.startswith("00") for date in unexplained_dates)
+    return has_first_century_date and not all(re.search(r"\d{4}", text) for text in texts)
 
 
 @lru_cache(maxsize=1 << 15)

@@ -148,7 +148,8 @@ class ReaderReplacer:
             return ""
         sql = str(values[0])
         if name == "query_table":
-            union = " UNION ALL BY NAME " if any(values[1:]) else " UNION ALL "
+            flags = (f"CAST({quote_string(str(value))} AS BOOLEAN)" for value in values[1:] if value)
+            union = " UNION ALL BY NAME " if any(map(self.binder.evaluate_expression, flags)) else " UNION ALL "
             tables = list(map(str, values[0] if isinstance(values[0], list) else values[:1]))
             paths = {
                 path for path in filter(infer_reader_name, tables) if path.rpartition(".")[2].lower() not in table_names

@@ -201,7 +201,10 @@ class DriftFinder:
             text_call = format_function_call(source.format, format_path_list([readable_path]), options)
             readers = DateReaders(self._connection, path, text_call, self.format_job_call(path), is_json)
             with suppress(*CONTENT_ERRORS):  # The file of a union lacks the column, or the scan reports the error.
-                if (evidence := readers.find_evidence(field)) and not self._is_excluded_file(path):
+                evidence = readers.find_evidence(field)
+                if not evidence and "ignore_errors" in source.options:
+                    evidence = readers.find_dropped_iso_dates(field)
+                if evidence and not self._is_excluded_file(path):
                     yield evidence
 
     def _is_excluded_file(self, path: str) -> bool:
