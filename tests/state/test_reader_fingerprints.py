@@ -19,7 +19,8 @@ def test_order_of_the_sniffed_csv_files_prevents_reuse(corpus):
     paths = [str(corpus.directory / name) for name in ("plain.csv", "quoted.csv")]
     for path, line in zip(paths, ("u{},spam\n", '"u1{}","spam"\n'), strict=True):
         with open(path, "w") as file:
-            file.writelines(["url,reason\n", *map(line.format, range(10))])
+            # Without the unquoted rows, the job would be refused instead of keeping the quotes.
+            file.writelines(["url,reason\n", *map(line.format, range(10)), "other,spam\n" * 2])
     query = "FROM {{pages}} ANTI JOIN read_csv({}, header = true) USING (url)"
     corpus.run_query(query.format(paths[::-1]))
     assert corpus.count_reused_files(query.format(paths[::-1])) >= 2
