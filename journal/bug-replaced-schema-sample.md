@@ -13,3 +13,7 @@ Their snapshots would not do, because a filter on a hive key can remove a sample
 copy of a sampled file now fails a running job even after that file's scan, and needs a new job.
 
 **Test.** `test_replacement_of_a_sampled_csv_file_fails_the_scans_of_others` in `tests/state/test_replaced_inodes.py`.
+
+**Regression.** A tester of this fix (a model) replaced a sampled file in an excluded partition. `resume` compared only the listed files, so
+it started runs that had to fail. It now compares the versions and inode numbers of all sampled files, and asks for a new job
+(`test_resume_refuses_a_copy_of_a_sampled_file_in_an_excluded_partition`).

@@ -144,6 +144,23 @@ def assert_resume_is_refused(cluster, job, reason):
         job.resume()
 
 
+@pytest.mark.parametrize("copy_file", [shutil.copy2, shutil.copy])
+def test_resume_refuses_a_copy_of_a_sampled_file_in_an_excluded_partition(tmp_path, monkeypatch, copy_file):
+    monkeypatch.chdir(tmp_path)
+    set_file_system(monkeypatch, "ext4")
+    for directory in ("part=a", "part=b"):
+        os.mkdir(directory)
+        Path(directory, "0.csv").write_text("id,text\n1,a\n")
+        os.utime(f"{directory}/0.csv", ns=(1, 1))
+    cluster = InProcessCluster(tmp_path / "storage")
+    job = submit_query(cluster, "SELECT id FROM 'part=*/*.csv' WHERE part = 'b'")
+    os.rename(copy_file("part=a/0.csv", "copy"), "part=a/0.csv")
+    with pytest.raises(PermanentTaskError, match="changed after the job started"):
+        cluster.run_job(job)
+    with pytest.raises(ChangedInputError, match=r"part=a/0\.csv has changed, and the schema was detected in it"):
+        job.resume()
+
+
 def replace_file(path):
     write_file(path.name, 300, 301)
     os.rename(path.name, path)

@@ -37,7 +37,7 @@ def find_replaced_files(job: PlannedJob, script_text: str, storage_path: str) ->
         return {}
     # Rows may have moved between a replaced file and a file of any source that its listing lacks.
     for source, listing in sources:
-        paths = replaced_paths.intersection(file.path for file in listing)
+        paths = replaced_paths & {*source.schema_versions, *(file.path for file in listing)}
         _check_source_unchanged(source, paths, min(paths or replaced_paths))
     if job.plan.pins_clock and has_file_variable(parse_script(script_text)):
         raise ChangedInputError(min(replaced_paths), "SET VARIABLE may have read its earlier content")
@@ -51,10 +51,12 @@ def find_replaced_inodes(job: PlannedJob, storage_path: str) -> dict[str, int]:
     directories = dict(item for file in files if file.directories for item in file.directories.items())
     inodes = {}
     for source, listing in zip(job.plan.sources, job.listings, strict=True):
-        listed_inodes = {file.path: file.inode for file in listing if file.inode}
+        listed_inodes = source.schema_inodes | {
+            file.path: (file.inode, get_directory_inode(file.path, directories)) for file in listing if file.inode
+        }
         statuses = read_file_statuses(list(listed_inodes), source.max_directory_entry_count)
-        for (path, inode), status in zip(listed_inodes.items(), statuses, strict=True):
-            if status and is_replaced(path, status.inode, inode, get_directory_inode(path, directories), storage_path):
+        for (path, (inode, directory_inode)), status in zip(listed_inodes.items(), statuses, strict=True):
+            if status and is_replaced(path, status.inode, inode, directory_inode, storage_path):
                 inodes[path] = status.inode
     return inodes
 
@@ -84,7 +86,12 @@ def _read_changed_versions(source: Source, listing: Sequence[InputFile]) -> dict
         return {}
     statuses = read_file_statuses([file.path for file in listing], source.max_directory_entry_count)
     paths = find_changes(listing, statuses)
-    return {file.path: s.version for file, s in zip(listing, statuses, strict=True) if s and file.path in paths}
+    versions = {file.path: s.version for file, s in zip(listing, statuses, strict=True) if s and file.path in paths}
+    excluded_paths = sorted(source.schema_versions.keys() - {file.path for file in listing})
+    for path, status in zip(excluded_paths, read_file_statuses(excluded_paths), strict=True):
+        if status and status.version != source.schema_versions[path]:
+            versions[path] = status.version
+    return versions
 
 
 def _check_source_unchanged(source: Source, changed_paths: Set[str], reported_path: str) -> None:
