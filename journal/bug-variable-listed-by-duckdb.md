@@ -19,3 +19,6 @@ files are not compared if a reader refuses their pattern.
 **Cost.** Such a pattern is listed at least twice instead of once, in 0.2 s each for 20,000 local files (single run).
 
 **Test.** `test_pattern_that_duckdb_expands_matches_only_files_that_the_query_reads` in `tests/sources/test_variable_listings.py`.
+
+**Regression.** A tester of this fix (a model) found that `parquet_file_metadata('b[1]')` read the directory `b1` if `b[1]` was a directory too.
+As in DuckDB, a pattern with glob characters is no longer expanded as a directory (`test_directory_with_glob_characters_is_not_expanded`).

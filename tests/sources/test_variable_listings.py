@@ -233,6 +233,14 @@ def test_pattern_that_duckdb_expands_matches_only_files_that_the_query_reads(clu
     assert duckdb.sql("FROM 'clean/*.parquet'").fetchall() == [(2, 2)]
 
 
+def test_directory_with_glob_characters_is_not_expanded(cluster):
+    for directory in ("b[1]", "b1"):
+        os.mkdir(directory)
+        write_ids(f"{directory}/rows.parquet", 1)
+    with pytest.raises(PlanningError, match="No files found"):
+        submit_query(cluster, "SELECT list(file_name) FROM parquet_file_metadata('b[1]')", "SELECT getvariable('v')")
+
+
 def test_change_of_a_sniffed_file_is_refused(monkeypatch):
     Path("a.csv").write_text("a,b\n1,2\n")
     call_after(monkeypatch, "check_variable_inputs", lambda: Path("a.csv").write_text("a;b\n10;20\n"))

@@ -8,6 +8,7 @@ import duckdb
 from partita.duckdb_adapter.databases import borrow_database
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.input_files import ANY_FORMAT, build_no_match_error
+from partita.sources.listing import GLOB_CHARACTER
 
 
 def list_engine_matches(file_format: str, patterns: Sequence[str], allows_empty_pattern: bool) -> list[str]:
@@ -15,7 +16,7 @@ def list_engine_matches(file_format: str, patterns: Sequence[str], allows_empty_
     paths = []
     with borrow_database() as connection:
         for pattern in patterns:
-            is_expanded = file_format != ANY_FORMAT and os.path.isdir(pattern)
+            is_expanded = file_format != ANY_FORMAT and not GLOB_CHARACTER.search(pattern) and os.path.isdir(pattern)
             glob = os.path.join(pattern, "**", f"*.{file_format}") if is_expanded else pattern
             try:
                 rows = connection.execute("FROM system.main.glob(?)", [glob]).fetchall()
