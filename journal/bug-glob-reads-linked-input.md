@@ -22,3 +22,10 @@ An unrelated match with an input's size, modification time and footer is now ref
 such a file, and so passed by accident; its second file now has a time of its own.
 
 **Tests.** `test_output_derived_from_*` and the two after them in `tests/sources/test_omitted_files.py`.
+
+**Regressions,** found by a tester of this fix (a model):
+
+- Planning a glob over 120 outputs took 72 s, because each thread listed the same directory of 50,000 entries. Threads now share one listing,
+  and fewer than 64 paths in a directory get one `lstat` each (`test_inputs_of_several_outputs_share_a_listing`).
+- An unrelated file without rows counted as an input, since such files have equal footers and MooseFS stores whole seconds. They no longer count
+  as copies, which costs a second read of each candidate's footer (`test_output_of_an_empty_file_that_equals_a_match_is_read`).

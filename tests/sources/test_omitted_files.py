@@ -5,6 +5,7 @@ import gzip
 import os
 import shutil
 import threading
+import time
 from pathlib import Path
 
 import duckdb
@@ -155,6 +156,32 @@ def test_matched_output_is_read_while_the_mount_of_its_inputs_is_unavailable(clu
     assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,), (3,), (4,)]
     assert not is_released.is_set()
     is_released.set()
+
+
+@pytest.mark.parametrize("name", ["empty", "raw"])
+def test_output_of_an_empty_file_that_equals_a_match_is_read(cluster, name):
+    write_files_and_output(cluster)
+    for path in ("clean/empty.parquet", f"{name}.parquet"):
+        duckdb.execute(f"COPY (SELECT 0 AS night WHERE false) TO '{path}'")
+        os.utime(path, ns=(1, 1))
+    write_output(cluster, f"FROM '{name}.parquet' UNION ALL SELECT 4", "clean/other.parquet")
+    assert read_rows(cluster, "FROM 'clean/*.parquet'") == [(1,), (2,), (3,), (4,)]
+
+
+@pytest.mark.parametrize(("group_count", "expected_listing_count"), [(3, 0), (100, 1)])
+def test_inputs_of_several_outputs_share_a_listing(tmp_path, monkeypatch, group_count, expected_listing_count):
+    def scan_directory(path, scan_real_directory=os.scandir):
+        listed_directories.append(path)
+        time.sleep(0.05)
+        return scan_real_directory(path)
+
+    listed_directories = []
+    expected = {f"{tmp_path}/link-{index}": f"{tmp_path}/target-{index}" for index in range(group_count)}
+    for path, target_path in expected.items():
+        os.symlink(target_path, path)
+    monkeypatch.setattr(os, "scandir", scan_directory)
+    assert links.resolve_reachable_paths([[path] for path in expected]) == expected
+    assert listed_directories.count(str(tmp_path)) == expected_listing_count
 
 
 def test_output_derived_from_a_rewritten_output_through_a_link_is_refused(cluster):

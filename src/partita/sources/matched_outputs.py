@@ -6,6 +6,8 @@ from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from operator import attrgetter
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import xxhash
 
 from partita.model.errors import PlanningError
@@ -79,8 +81,17 @@ def _index_possible_copies(
         for key in (os.path.basename(path), status.modified_ns):
             if (key, status.size_bytes) in input_keys:
                 with suppress(FileNotFoundError, PermissionError, IsADirectoryError):  # A task reports these errors.
-                    paths_by_file[key, status.size_bytes, _hash_footer(path, status.size_bytes)].add(path)
+                    if not _is_empty(path):
+                        paths_by_file[key, status.size_bytes, _hash_footer(path, status.size_bytes)].add(path)
     return paths_by_file
+
+
+def _is_empty(path: str) -> bool:
+    """Unrelated files without rows have equal footers. False for a footer that PyArrow cannot read."""
+    try:
+        return not pq.read_metadata(path).num_rows
+    except (OSError, ValueError, pa.ArrowException):
+        return False
 
 
 def _hash_footer(path: str, size_bytes: int) -> str:
