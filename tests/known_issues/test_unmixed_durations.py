@@ -1,0 +1,31 @@
+"""A reader's files differ in the unit of a duration, but the query never combines values of two units."""
+
+import pytest
+
+from partita.model.errors import PartitaError
+from tests.sources.test_duration_units import write_files
+from tests.support.text_input import run_query
+
+__all__ = ["write_files"]
+
+READER = "'unit=*/*.parquet'"
+
+
+@pytest.mark.xfail(strict=True, raises=PartitaError, reason="units are compared before any row is read")
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        (f"SELECT elapsed FROM {READER} WHERE unit = (SELECT min(unit) FROM {READER})", [(1000,)]),
+        (f"SELECT elapsed FROM {READER} WHERE id = 2", []),
+        (f"SELECT count(elapsed) FROM {READER}", [(2,)]),
+    ],
+)
+def test_query_that_combines_no_units_is_accepted(query, expected):
+    assert run_query(query) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=PartitaError, reason="equal reader calls of a variable share one source")
+def test_variable_with_a_filtered_reader_for_each_unit_is_accepted():
+    setup = f"""SET VARIABLE elapsed = (
+        SELECT elapsed * 1000 FROM {READER} WHERE unit = 'ms' UNION SELECT elapsed FROM {READER} WHERE unit = 'us');"""
+    assert run_query("SELECT getvariable('elapsed')", setup) == [(1_000_000,)]
