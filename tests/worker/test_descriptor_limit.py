@@ -13,6 +13,7 @@ import pytest
 
 from partita.worker.executor_handle import ExecutorHandle
 from partita.worker.launcher import ExecutorLauncher
+from partita.worker.pipe import ExecutorExited
 from partita.worker.pool import ExecutorPool
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
@@ -96,3 +97,18 @@ def test_worker_runs_jobs_after_a_temporary_descriptor_limit(tmp_path):
         assert supervisor.status() != psutil.STATUS_ZOMBIE
         supervisor.rlimit(resource.RLIMIT_NOFILE, limits)
         run_command(*arguments)
+
+
+def test_executor_exit_is_reported_without_a_free_descriptor(monkeypatch):
+    async def receive_reports():
+        yield ExecutorExited(-signal.SIGKILL)
+
+    reports, executor = [], Mock(receive_reports=receive_reports, take_log=str)
+    pool = ExecutorPool(Mock(), 1, 1 << 30, None, reports.append)
+    monkeypatch.setattr(pool, "_take_executor", lambda *_: executor)
+    monkeypatch.setattr(pool, "_launch_executor", raise_emfile)
+    monkeypatch.setattr("partita.worker.pool.AttemptMonitor", lambda *_: Mock(add_location=lambda failure: failure))
+    monkeypatch.setattr("partita.worker.pool.read_oom_kill_count", raise_emfile)
+    pool.start_attempt("storage", "worker", Mock(attempt=Mock(slot_count=1), function_memory_bytes=0))
+    asyncio.run(pool._receive_reports(executor))
+    assert [report.failure.kind for report in reports] == ["crash"]

@@ -38,15 +38,25 @@ _Submission = tuple[str, str, str]
 """The storage directory, the job id and the submission id."""
 
 
+def _try_read_oom_kill_count() -> int | None:
+    with _ignore_descriptor_limit():
+        return read_oom_kill_count()
+    return None
+
+
 @dataclass(slots=True)
 class _RunningAttempt:
     attempt: Attempt
     memory_limit_bytes: int
     max_idle_bytes: float
     monitor: AttemptMonitor
-    oom_kill_count: int = field(default_factory=read_oom_kill_count)
+    oom_kill_count: int | None = field(default_factory=_try_read_oom_kill_count)
     progress: float = 0.0
     checked_cpu_seconds: float = -math.inf
+
+    def has_oom_killer_run(self) -> bool:
+        count = _try_read_oom_kill_count()
+        return count is not None and self.oom_kill_count is not None and count > self.oom_kill_count
 
 
 class ExecutorPool:
@@ -195,7 +205,7 @@ class ExecutorPool:
         if executor in self._running or executor in self._idle:
             self._count_start_failure(executor)
             running = self._running.get(executor)
-            has_oom_killer_run = running is not None and read_oom_kill_count() > running.oom_kill_count
+            has_oom_killer_run = running is not None and running.has_oom_killer_run()
             failure = describe_exit(exit_code, has_oom_killer_run)
             self._replace_executor(executor, running.monitor.add_location(failure) if running else failure)
 
