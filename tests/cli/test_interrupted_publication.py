@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import subprocess
+import sys
 
 import pytest
 
@@ -96,3 +98,30 @@ def test_resumed_job_reports_the_size_of_its_output_after_a_truncation(workspace
     assert finish_command(command).exit_code == 1
     status = run_job(workspace)
     assert status["output_bytes"] == sum(path.stat().st_size for path in workspace.output.glob("*.parquet"))
+
+
+def test_failure_of_an_interrupted_commit_names_the_previous_output(workspace):
+    run_job(workspace)
+    previous_name = min(workspace.output.glob("*.parquet")).name
+    interrupt_job(workspace, CrashPoint.REPLACE_AFTER_RENAME, "--overwrite")
+    commit_directory = find_commit_directory(workspace)
+    workspace.script.write_text(f"COPY (SELECT 1 AS id) TO '{workspace.output}' (FORMAT parquet)")
+    with Cluster(workspace.directory) as cluster:
+        cluster.start_driver()
+        cluster.start_worker()
+        run_command("run", workspace.script, "--storage", cluster.storage.directory)
+    result = run_command("run", workspace.script, *SMALL_CLUSTER, "--overwrite")
+    paths = [path for root in (commit_directory, workspace.directory) for path in root.rglob(previous_name)]
+    assert any(str(path.parent) in result.stderr for path in paths), (paths, result)
+
+
+def test_interrupt_during_planning_reports_the_published_commit(workspace):
+    interrupt_job(workspace, CrashPoint.DECISION_AFTER_LINK)
+    program = (
+        "from unittest.mock import patch; from partita.cli.main import main\n"
+        "with patch('partita.client.local_run.submit_request', side_effect=KeyboardInterrupt): main()"
+    )
+    arguments = [sys.executable, "-c", program, *map(str, workspace.get_arguments(*SMALL_CLUSTER))]
+    result = subprocess.run(arguments, capture_output=True, text=True, check=False)
+    workspace.assert_output_is_exact()
+    assert "was published" in result.stderr and "wrote no output" not in result.stderr

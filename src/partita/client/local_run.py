@@ -32,6 +32,8 @@ class LocalRun:
         """After close, None means that the job was interrupted before its outcome."""
         self.kept_directory: str | None = None
         """After close: the storage directory, if it holds work that a repeated run would resume."""
+        self.published_job_ids: list[str] = []
+        """After close: the jobs whose decided commits this process has completed."""
 
     def submit(self, request: JobRequest) -> Submission | None:
         """Returns None and sets final_status if an earlier run has applied the request."""
@@ -117,6 +119,7 @@ class LocalRun:
                 local_storage.discard_job(self.final_status.job_id)
         if local_storage.close(reported_job_id, self._requested_job_id):
             self.kept_directory = local_storage.storage.directory
+        self.published_job_ids = local_storage.published_job_ids
 
     def discard_saved_work(self) -> None:
         """For a job that has failed. Call after close."""

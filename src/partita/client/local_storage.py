@@ -44,6 +44,7 @@ class LocalStorage:
 
     @translate_storage_errors()
     def __init__(self, output_path: str) -> None:
+        self.published_job_ids: list[str] = []
         self._open_directory(_find_directory(output_path), output_path, may_replace=True)
 
     def _open_directory(self, directory: str, output_path: str, *, may_replace: bool) -> None:
@@ -195,6 +196,7 @@ class LocalStorage:
             return history
         preconditions = replace(spec.preconditions, excludes_later_jobs=True)
         spec = replace(spec, preconditions=preconditions)
+        was_publishing = history.state == "publishing"
         try:
             history = publish_output(store, spec, history)
         except StorageUnavailableError as error:
@@ -202,6 +204,10 @@ class LocalStorage:
                 raise
             time.sleep(CACHE_TIMEOUT_SECONDS + 1)  # The mount's cache may hide the output until then.
             history = publish_output(store, spec, history)
+        if was_publishing and history.failure_message:  # No other message names the backup of the previous output.
+            _logger.warning("interrupted job %s: %s", job_id, history.failure_message)
+        if was_publishing and history.state == "committed":
+            self.published_job_ids.append(job_id)
         if history.job_state == "unknown" and not (spec.has_generated_id and spec.script == excluded_script):
             # This run cannot continue the job, so its saved work is released.
             history = store.commit_decision(history, Cancellation(get_user_name(), time.time()))

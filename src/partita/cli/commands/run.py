@@ -120,7 +120,9 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
             run.close(will_report=True)
     if run.final_status is None:
         exit_code = ExitCode.INTERRUPTED
-        print_message("interrupted: the local cluster has stopped, and the job wrote no output.")
+        job_ids = ", ".join(run.published_job_ids)
+        outcome = f"the decided commit of job {job_ids} was published" if job_ids else "the job wrote no output"
+        print_message(f"interrupted: the local cluster has stopped, and {outcome}.")
     else:
         exit_code = report_outcome(run.final_status, arguments)
     if run.kept_directory is not None:
