@@ -4,18 +4,24 @@
 
 **Symptom.** A `str` subclass with `__getnewargs__` lost the text that its `__new__` adds. Subclasses of `Counter`, `defaultdict`,
 `Decimal` and `Random`, and classes whose `__reduce__` returns a state, lost the attributes that their constructor sets.
+Without a cycle, the attributes of such a subclass became the defaults of its constructor, in 0.5.0 too.
 
 **Cause.** Pickle creates a class empty, and sets its attributes after it has loaded all of them, including an instance that a method names.
+The `__reduce__` of those bases omits the instance's attributes.
 
-**Fix.** Submission pickles each attribute of such a class separately. Those that reach no instance, and name no attribute that does,
-are set first. Other classes are stored as before, because a constructor may not accept the arguments of an inherited `__reduce__`.
-If `__init__` itself reaches an instance and the state lacks an attribute, loading fails.
+**Failed attempt.** 0197c96d first set the class attributes that reach no instance, and then called the constructor. A tester of the fixes
+(a model) showed new wrong values. A constructor converted the arguments of an inherited `__reduce__` again, so 0.5 became 0.005, and
+`__init__` ran without its class's `__eq__` or `__str__`. That code is removed.
 
-**Changed test.** The class of `test_reduce_that_would_skip_init_is_reported` now loads correctly, so the test uses an `__init__` that names the instance.
+**Fix.** If a class inherits `__reduce__` from the standard library, the omitted attributes that can be pickled are stored as state.
+Otherwise loading fails if the class is incomplete and its constructor would set an omitted attribute or the content of a built-in base.
 
-**Still open.** A `__new__` that reaches an instance, as through a cache, is skipped. So is such an `__init__` with a factory function or `__setstate__`
-(`tests/known_issues/test_stored_classes.py`).
+**Changed tests.** Seven cases with their own `__reduce__` or `__getnewargs__`, which the failed attempt loaded, now expect that error.
 
-**Cost.** Such a function is pickled once more. Storing 30,000 plain instances took 9.1 s of CPU time instead of 7.8 s, with the same digest.
+**Still open** (`tests/known_issues/test_stored_classes.py`). Those refusals. Without a cycle, a constructor converts the arguments of an
+inherited `__reduce__` again, as with plain pickle. The `__init__` of a complete base misses the overrides of an incomplete subclass.
 
-**Test.** `test_instance_that_its_class_reaches_is_built_by_its_constructor`.
+**Cost.** Each omitted attribute is pickled once more. Instances with the default `__reduce__` are stored as before.
+
+**Tests.** `test_instance_that_its_class_reaches_is_restored_or_reported`, `test_attributes_that_an_inherited_reduce_omits_are_restored`
+and `test_constructor_does_not_convert_the_content_of_a_class_constant_again`.

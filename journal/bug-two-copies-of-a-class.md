@@ -14,6 +14,7 @@ if the method returns `NotImplemented` for an instance of the worker's copy. A j
 Using the worker's class would run code that the digest does not cover.
 
 **Still open.** `is`, `isinstance`, `==` of a `msgspec.Struct`, and an `__eq__` that returns `False` for another class are not detected
-(`tests/known_issues/test_stored_classes.py`).
+(`tests/known_issues/test_stored_classes.py`). A tester of the fixes (a model) showed that `<` and a `Flag`'s `in` raise `TypeError`, which
+`on_error="null"` turns into NULL, and that a `functools.cache` function called with members of both copies now fails the job.
 
 **Cost.** One more Python call per comparison of such a class, about 0.9 µs. **Test.** `test_comparison_of_two_copies_of_a_class_fails_the_job`.

@@ -416,10 +416,40 @@ CONSTRUCTED_INSTANCES = {
 }
 
 
+REFUSED_CASES = {"getnewargs", "reduce_with_new", "no_state", "state", "factory", "subclass", "hash"}
+
+
 @pytest.mark.parametrize("first_name", ["Rule", "DEFAULT"])
 @pytest.mark.parametrize("case", CONSTRUCTED_INSTANCES)
-def test_instance_that_its_class_reaches_is_built_by_its_constructor(tmp_path, case, first_name):
+def test_instance_that_its_class_reaches_is_restored_or_reported(tmp_path, case, first_name):
     base, methods, instance = CONSTRUCTED_INSTANCES[case]
     definitions = CYCLIC_RULE.format(base=base, methods="\n    ".join(methods), instance=instance)
     function = f"lambda first={first_name}: (DEFAULT.get_limit(), Rule.default is DEFAULT)"
-    assert pickle.loads(store_function(tmp_path, {}, definitions, function))() == (7, True)
+    code = store_function(tmp_path, {}, definitions, function)
+    if case in REFUSED_CASES:
+        with pytest.raises(PermanentTaskError, match="__reduce__ calls Rule"):
+            pickle.loads(code)
+    else:
+        assert pickle.loads(code)() == (7, True)
+
+
+PROFILE_CLASS = """
+import collections, threading
+class Profile(collections.Counter):
+    def __init__(self, words, language="unknown"):
+        super().__init__({words})
+        self.language = language
+ENGLISH = Profile(["a", "a"], "en")
+"""
+
+
+@pytest.mark.parametrize("first_name", ["Profile", "ENGLISH"])
+def test_constructor_does_not_convert_the_content_of_a_class_constant_again(tmp_path, first_name):
+    definitions = PROFILE_CLASS.format(words="map(str.lower, words)") + "Profile.default = ENGLISH"
+    code = store_function(tmp_path, {}, definitions, f"lambda first={first_name}: (ENGLISH['a'], ENGLISH.language)")
+    assert pickle.loads(code)() == (2, "en")
+
+
+def test_attributes_that_an_inherited_reduce_omits_are_restored(tmp_path):
+    definitions = PROFILE_CLASS.format(words="words") + "ENGLISH.lock = threading.Lock()"
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: ENGLISH.language"))() == "en"

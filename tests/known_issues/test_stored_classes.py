@@ -5,10 +5,12 @@ import subprocess
 
 import pytest
 
+from partita.model.errors import PermanentTaskError
 from tests.api.test_decorator_objects import VALIDATION_MODULE, store_decorated_function
 from tests.api.test_local_modules import store_function
-from tests.api.test_pickle_files import run_with_importable_module
+from tests.api.test_pickle_files import run_file_program, run_with_importable_module
 from tests.api.test_shared_variables import call_twice
+from tests.api.test_stored_classes import PROFILE_CLASS
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a stored base class lists the program's subclasses")
@@ -28,7 +30,7 @@ def test_struct_that_the_job_defines_inherits_options(tmp_path, option, expected
     assert pickle.loads(store_function(tmp_path, {}, definitions, "call"))() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pickle calls the class before it has its attributes")
+@pytest.mark.xfail(strict=True, raises=PermanentTaskError, reason="pickle calls the class before it has its attributes")
 def test_constructor_that_refers_to_an_instance_of_its_class_is_called(tmp_path):
     definitions = "class Tag(str):\n cache = {}\n def __getnewargs__(self): return (self[1:-1],)\n"
     definitions += " def __new__(cls, name): return cls.cache.setdefault(name, super().__new__(cls, f'<{name}>'))\n"
@@ -54,3 +56,25 @@ def test_validate_call_with_defer_build_is_stored(tmp_path):
         tmp_path, "pydantic._internal._validate_call", source, "ValidateCallWrapper(lambda: 5)"
     )
     assert call_twice(code, tmp_path / "site-packages") == "[5, 5]"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pickle passes the converted content to the constructor")
+def test_constructor_does_not_convert_the_content_of_an_instance_again(tmp_path):
+    definitions = PROFILE_CLASS.format(words="map(str.lower, words)")
+    assert pickle.loads(store_function(tmp_path, {}, definitions, "lambda: ENGLISH['a']"))() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a base's __init__ runs before its subclass has methods")
+def test_inherited_constructor_calls_the_method_of_a_subclass(tmp_path):
+    definitions = "class Rule:\n def __init__(self): self.limit = self.get_limit()\n def get_limit(self): return 1\n"
+    definitions += " def __reduce__(self): return type(self), ()\nclass Child(Rule):\n def get_limit(self): return 7\n"
+    code = store_function(tmp_path, {}, f"{definitions}Child.default = Child()", "lambda: Child.default.limit")
+    assert pickle.loads(code)() == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only == detects the worker's copy of a stored class")
+def test_ordering_of_two_copies_of_a_class_does_not_become_null(tmp_path, monkeypatch):
+    (tmp_path / "ranks.py").write_text("import dataclasses\n@dataclasses.dataclass(order=True)\nclass Rank: value: int")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    body = "return load_file('model.pkl') < Rank(2)"
+    assert run_file_program(tmp_path, "from ranks import Rank", "Rank(1)", body) != "[None]"

@@ -35,6 +35,7 @@ from partita.api.code_variables import (
 )
 from partita.api.decorator_objects import DecoratorObjects
 from partita.api.installed_objects import InstalledObjects
+from partita.api.instance_attributes import find_omitted_attributes, is_picklable
 from partita.api.unordered_digest import JoinedStringHasher, UnorderedHasher
 from partita.duckdb_adapter.function_calls import CACHE_WRAPPER_TYPE, restore_cache_wrapper
 from partita.duckdb_adapter.function_classes import (
@@ -56,7 +57,7 @@ from partita.duckdb_adapter.function_globals import (
     link_installed_modules,
 )
 from partita.duckdb_adapter.function_loader import complete_class, count_container_keys, create_class, load_code
-from partita.duckdb_adapter.function_states import StateQueue
+from partita.duckdb_adapter.function_states import StateQueue, restore_attributes
 from partita.duckdb_adapter.function_structs import create_struct_class, get_struct_definition
 from partita.model.errors import UsageError
 from partita.model.function_environment import get_hash_seed
@@ -67,9 +68,8 @@ _EVALUATOR_NAMES = ("eval", "exec", "get_type_hints", "get_annotations")
 """These need globals() as a dict, and raise NameError for a variable that was not stored."""
 _DISPATCHER_CODE = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
 _RESERVED_MEMBER_ATTRIBUTES = ("_name_", "_value_", "_sort_order_", "_inverted_", "__objclass__")
-_REDUCE_METHODS = ("__reduce__", "__reduce_ex__")
-_UNPRELOADED_ATTRIBUTES = ("__hash__", "__eq__", "__setstate__", "_abc_impl", "__abstractmethods__")
-"""The loader relies on their absence from an incomplete class."""
+_REDUCE_METHODS = ("__reduce_ex__", "__reduce__")
+_NEW_ARGUMENT_METHODS = ("__getnewargs_ex__", "__getnewargs__")
 
 
 def serialize_code(value: object) -> tuple[bytes, str, str, str]:
@@ -93,12 +93,9 @@ def _serialize_with_modules(
             if any("__subclasses__" in list_code_names(function.__code__) for function in pickler.functions):
                 pickler = create_pickler(stores_subclasses=True)
                 code = pickler.serialize_value(value)
-            copies_containers = pickler.installed_objects.has_shared_container(pickler.memo.copy().keys())
-            preloaded_names = pickler.find_preloaded_names()
-            if copies_containers or preloaded_names:
+            if pickler.installed_objects.has_shared_container(pickler.memo.copy().keys()):
                 pickler = create_pickler(stores_subclasses=pickler.stores_subclasses)
-                pickler.installed_objects.copies_containers = copies_containers
-                pickler.preloaded_names = preloaded_names
+                pickler.installed_objects.copies_containers = True
                 code = pickler.serialize_value(value)
             digest = unordered_digest = similarity_digest = xxhash.xxh3_128_hexdigest(code)
             # Pickle reaches deeper. Its bytes may differ for equal code, never the reverse.
@@ -153,21 +150,6 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._probe = _VariableProbe(local_modules) if omits_unpicklable else None
         self._pickle_errors: dict[tuple[str, str], str] = {}
         """Of the variables that are not stored, by module name and variable name."""
-        self._constructed_classes: set[type] = set()
-        """The classes of the instances that need a stored __new__ or __init__, and their stored bases."""
-        self._stored_constructors: dict[int, tuple[type, bool]] = {}
-        """The cache of _has_stored_constructor, by the class's id."""
-        self.preloaded_names: Mapping[type, Collection[str]] = {}
-
-    def find_preloaded_names(self) -> dict[type, set[str]]:
-        """Returns, for each class that reaches an instance of itself, the attributes to load before that instance."""
-        attributes = {cls: self.reducer_override(cls)[2][0] for cls in self._constructed_classes}
-        cyclic_names = {cls: _InstanceProbe(self, cls).find_cyclic_names(attributes[cls]) for cls in attributes}
-        return {
-            cls: _find_independent_names(attributes[cls], {n for b in cls.__mro__ for n in cyclic_names.get(b, ())})
-            for cls in attributes
-            if cyclic_names[cls]
-        }
 
     def serialize_value(self, value: object) -> bytes:
         # Pickle reduces each view after value, when its dictionary is complete.
@@ -221,37 +203,65 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return object.__new__, (type(item),), item.__getstate__()
         reduction = self.installed_objects.reduce_object(item) or self._decorator_objects.reduce_object(item)
         reduction = reduction or _reduce_standard_object(item)
-        if needs_constructor := reduction is NotImplemented and self._needs_constructor(item):
-            self._constructed_classes.update(filter(self._is_stored_class, type(item).__mro__))
-        if needs_constructor or (reduction is NotImplemented and self._has_stored_method(type(item), "__reduce__")):
-            match item.__reduce_ex__(self.proto):
-                case type() as cls, arguments, *rest if self._has_stored_method(cls, "__init__"):
-                    if not rest or (not hasattr(cls, "__setstate__") and _omits_attributes(item, *rest)):
-                        arguments = self._state_queue, _find_owner(cls, "__init__"), cls, *arguments
-                        return StateQueue.call_class, arguments, *rest
-        if reduction is not NotImplemented or not self._has_stored_method(type(item), "__setstate__"):
+        if reduction is not NotImplemented:
             return reduction
-        if isinstance(reduction := item.__reduce_ex__(self.proto), str) or len(reduction) not in (3, 4, 5):
+        has_setstate = self._has_stored_method(type(item), "__setstate__")
+        if not (is_custom := self._has_custom_reduction(type(item))) and not has_setstate:
             return NotImplemented
-        return *reduction, *[None] * (5 - len(reduction)), functools.partial(StateQueue.set_state, self._state_queue)
+        if isinstance(reduction := item.__reduce_ex__(self.proto), str):
+            return NotImplemented
+        padded_reduction: list[Any] = [*reduction, *[None] * (6 - len(reduction))]
+        constructor, arguments, state, list_items, dict_items, set_state = padded_reduction
+        if has_setstate and set_state is None:
+            set_state = functools.partial(StateQueue.set_state, self._state_queue)
+        if is_custom:
+            omitted = find_omitted_attributes(item, state, self._is_stored_class)
+            is_standard = constructor is type(item) and self._has_standard_reduction(constructor, state)
+            if names := [name for name in omitted if is_standard and is_picklable(omitted[name])]:
+                state, set_state = (state, {name: omitted.pop(name) for name in names}), restore_attributes
+            constructor, arguments = self._guard_constructor(type(item), reduction, tuple(omitted))
+        if constructor is reduction[0] and (state is None or set_state is None):
+            return NotImplemented  # The digest reduces item with another protocol.
+        return constructor, arguments, state, list_items, dict_items, set_state
 
-    def _needs_constructor(self, item: Any) -> bool:
-        """Whether pickle restores item correctly only by a call of a stored __new__ or __init__."""
-        cls = type(item)
-        is_stored = functools.partial(self._has_stored_method, cls)
-        if not self._has_stored_constructor(cls) or issubclass(cls, Enum | type):
+    def _has_custom_reduction(self, cls: type) -> bool:
+        """Whether cls is a stored class whose instances may depend on a constructor call during loading."""
+        is_custom = any(_find_owner(cls, name) is not object for name in _REDUCE_METHODS) or any(
+            self._has_stored_method(cls, name) and "_fields" not in vars(_find_owner(cls, name))
+            for name in _NEW_ARGUMENT_METHODS
+        )
+        if not is_custom or issubclass(cls, Enum | type) or cls in self.dispatch_table:
             return False
-        if _find_owner(cls, "__new__") is not object and any(map(is_stored, (*_REDUCE_METHODS, "__getnewargs_ex__"))):
-            return True  # The constructor may compute the content of a built-in base.
-        if any(_find_owner(cls, name) is not object for name in _REDUCE_METHODS):
-            return _omits_attributes(item, *item.__reduce_ex__(self.proto)[2:])
-        return is_stored("__getnewargs__") and "_fields" not in vars(_find_owner(cls, "__getnewargs__"))
+        return self._is_stored_class(cls)
 
-    def _has_stored_constructor(self, cls: type) -> bool:
-        if id(cls) not in self._stored_constructors:
-            is_stored = any(self._has_stored_method(cls, name) for name in ("__new__", "__init__", "__reduce__"))
-            self._stored_constructors[id(cls)] = cls, is_stored
-        return self._stored_constructors[id(cls)][1]
+    def _has_standard_reduction(self, cls: type, state: object) -> bool:
+        """Whether cls inherits all pickle methods from the standard library, and restore_attributes can set state."""
+        owners = filter(None, (_find_owner(cls, name) for name in (*_REDUCE_METHODS, "__getstate__", "__setstate__")))
+        return (state is None or hasattr(cls, "__setstate__")) and all(
+            owner.__module__ in sys.stdlib_module_names and not self._is_stored_class(owner) for owner in owners
+        )
+
+    def _guard_constructor(self, cls: type, reduction: Any, omitted_names: tuple[str, ...]) -> tuple[Any, Any]:
+        """Returns a callable and its arguments, which fail if loading would skip a required __new__ or __init__."""
+        constructor, arguments, *rest = reduction
+        has_own_reduction = any(self._has_stored_method(cls, name) for name in _REDUCE_METHODS + _NEW_ARGUMENT_METHODS)
+        method_names = ["__new__", "__init__"]
+        if is_class := isinstance(constructor, type):
+            cls = constructor
+        elif not has_own_reduction or constructor is object.__new__:
+            method_names = []
+        elif getattr(constructor, "__module__", None) == "copyreg":
+            method_names = ["__new__"]
+        for name in filter(functools.partial(self._has_stored_method, cls), method_names):
+            owner, *bases = (base for base in cls.__mro__[:-1] if name in vars(base))
+            # The method of an installed base would receive the arguments that are meant for that of owner.
+            builds_content = has_own_reduction and not all(map(self._is_stored_class, bases))
+            if builds_content or (has_own_reduction and is_class and name == "__init__" and not rest):
+                constructor, arguments = StateQueue.call_class, (self._state_queue, owner, constructor, *arguments)
+            elif omitted_names:
+                arguments = self._state_queue, owner, omitted_names, constructor, *arguments
+                constructor = StateQueue.create_instance
+        return constructor, arguments
 
     def _has_stored_method(self, cls: type, name: str) -> bool:
         owner = _find_owner(cls, name)
@@ -291,11 +301,7 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         has_own_hash = inherits_hash or attributes.get("__hash__") is not None
         self._has_hash_methods |= has_own_hash
         rest = *rest[:-1], functools.partial(complete_class, rest[-1])
-        queue = self._state_queue
-        if names := self.preloaded_names.get(cls):  # Pickle loads the state setter before the state.
-            preloaded = {name: value for name, value in attributes.items() if name in names}
-            queue = _DeferredCall(StateQueue.preload_attributes, (queue, cls, preloaded))
-        rest = *rest[:-1], functools.partial(StateQueue.complete_class, queue, rest[-1])
+        rest = *rest[:-1], functools.partial(StateQueue.complete_class, self._state_queue, rest[-1])
         constructor, definition = StateQueue.create_class, [self._state_queue, constructor, *definition]
         return create_class, (has_own_hash, constructor, *definition, None, extra), (attributes, hashed_state), *rest
 
@@ -360,59 +366,6 @@ class _VariableProbe(_CodePickler):
 
     def _reduce_module(self, module: types.ModuleType) -> tuple[Any, ...]:
         return types.ModuleType, (module.__name__,)
-
-
-class _InstanceProbe(_CodePickler):
-    """Pickles each attribute of a class separately, to find those that reach an instance that needs its constructor."""
-
-    def __init__(self, pickler: _CodePickler, cls: type) -> None:
-        super().__init__(list(pickler._local_modules), stores_subclasses=pickler.stores_subclasses)
-        self._class, self._probe = cls, pickler._probe
-
-    def find_cyclic_names(self, attributes: Mapping[str, object]) -> set[str]:
-        names = set()
-        for name, value in attributes.items():
-            try:
-                self.dump(value)
-            except Exception:  # An object's __reduce__ may raise anything.
-                names.add(name)
-                self.clear_memo()
-            self._file.seek(0)
-        return names
-
-    def reducer_override(self, item: Any) -> Any:
-        if isinstance(item, type) and item in self._class.__mro__ and self._is_stored_class(item):
-            return object, ()
-        if self._class in type(item).__mro__ and self._needs_constructor(item):
-            raise pickle.PicklingError(f"{self._class.__name__} reaches an instance of itself")
-        return super().reducer_override(item)
-
-
-def _find_independent_names(attributes: Mapping[str, object], cyclic_names: set[str]) -> set[str]:
-    """Returns the other names of attributes, except the methods that use one of cyclic_names, even indirectly."""
-    users = {name for name, value in attributes.items() if not cyclic_names.isdisjoint(_list_method_names(value))}
-    if users <= cyclic_names:
-        return attributes.keys() - cyclic_names.union(_UNPRELOADED_ATTRIBUTES)
-    return _find_independent_names(attributes, cyclic_names | users)
-
-
-def _list_method_names(value: object) -> set[object]:
-    """Returns the names in the code of a method, and its constants, which it may pass to getattr."""
-    if isinstance(value, property):
-        return _list_method_names(value.fget) | _list_method_names(value.fset)
-    if isinstance(value, classmethod | staticmethod | CACHE_WRAPPER_TYPE):
-        return _list_method_names(value.__wrapped__)
-    if not isinstance(value, types.FunctionType):
-        return set()
-    code = value.__code__
-    return {*list_code_names(code), *code.co_consts, *_list_method_names(vars(value).get("__wrapped__"))}
-
-
-def _omits_attributes(item: object, state: object = None, *_items: object) -> bool:
-    """The parameters after item are the result of its __reduce__, without the callable and its arguments."""
-    names = {name for base in type(item).__mro__ for name in vars(base).get("__slots__", ())}
-    names.update(vars(item) if type(item).__dictoffset__ else ())
-    return not names.issubset(state if isinstance(state, dict) else ())
 
 
 def _get_module(function: types.FunctionType) -> types.ModuleType | None:
@@ -489,9 +442,7 @@ def _remove_unpicklable_attributes(cls: type, members: Collection[dict[str, obje
     replacements = {}
     for attributes in members:
         for name in [name for name in attributes if not hasattr(cls, name)]:
-            try:
-                cloudpickle.dumps(attributes[name])
-            except Exception:  # An object's __reduce__ may raise anything.
+            if not is_picklable(attributes[name]):
                 del attributes[name]
                 replacements[name] = UnstoredAttribute(f"{cls.__name__}.{name}")
     return replacements

@@ -6,7 +6,7 @@ Pickle creates a class empty and loads its attributes afterwards. They may reach
 import inspect
 from abc import ABCMeta
 from collections.abc import Callable, Mapping
-from types import FunctionType
+from types import FunctionType, MemberDescriptorType
 from typing import Any
 
 from partita.duckdb_adapter.function_globals import guard_comparisons
@@ -30,12 +30,6 @@ class StateQueue:
         self._incomplete_classes[id(cls)] = cls
         return cls
 
-    def preload_attributes(self, cls: type, attributes: Mapping[str, object]) -> "StateQueue":
-        """Sets the attributes that reach no instance, so that pickle can call the constructor. Returns self."""
-        for name, value in attributes.items():
-            type.__setattr__(cls, name, value)
-        return self
-
     def complete_class(self, set_class_state: Callable[[Any, Any], object], cls: type, state: object) -> None:
         set_class_state(cls, state)
         guard_comparisons(cls)
@@ -43,14 +37,25 @@ class StateQueue:
         for instance, instance_state in self._pending_states.pop(id(cls), ()):
             self._restore_or_defer_state(instance, instance_state)
 
-    def call_class(self, init_owner: type, cls: type, *arguments: Any) -> object:
-        """For an instance whose state lacks attributes that the __init__ of init_owner sets."""
-        if id(init_owner) in self._incomplete_classes and "__init__" not in vars(init_owner):
-            raise PermanentTaskError(
-                f"a function cannot be loaded, because {init_owner.__name__} refers to an instance whose __reduce__ "
-                f"calls {cls.__name__}. Create that instance in the function."
-            )
-        return cls(*arguments)
+    def call_class(self, owner: type, constructor: Callable[..., object], *arguments: Any) -> object:
+        """For an instance that only the __new__ or __init__ of owner can restore."""
+        if id(owner) in self._incomplete_classes:
+            raise _build_constructor_error(owner)
+        return constructor(*arguments)
+
+    def create_instance(
+        self, owner: type, required_names: tuple[str, ...], constructor: Callable[..., object], *arguments: Any
+    ) -> object:
+        """Fails if owner is incomplete and constructor does not set the attributes in required_names."""
+        if id(owner) not in self._incomplete_classes:
+            return constructor(*arguments)
+        try:
+            instance = constructor(*arguments)
+        except TypeError as error:
+            raise _build_constructor_error(owner) from error
+        if not get_instance_attributes(instance).keys() >= set(required_names):
+            raise _build_constructor_error(owner)
+        return instance
 
     def set_state(self, instance: object, state: object) -> None:
         if id(instance) not in self._instances:
@@ -66,3 +71,32 @@ class StateQueue:
             instance.__setstate__(state)
         else:
             self._pending_states.setdefault(incomplete_ids[0], []).append((instance, state))
+
+
+def _build_constructor_error(owner: type) -> PermanentTaskError:
+    return PermanentTaskError(
+        f"a function cannot be loaded, because {owner.__name__} refers to an instance whose __reduce__ "
+        f"calls {owner.__name__}. Create that instance in the function."
+    )
+
+
+def merge_state_attributes(state: object) -> dict[str, object]:
+    """Returns the attributes in a state of pickle's default format: a dict, or a pair of __dict__ and slots."""
+    parts = state if isinstance(state, tuple) else (state,)
+    return {name: value for part in parts if isinstance(part, dict) for name, value in part.items()}
+
+
+def get_instance_attributes(instance: object) -> dict[str, object]:
+    return merge_state_attributes(object.__getstate__(instance))
+
+
+def restore_attributes(instance: Any, state: tuple[object, Mapping[str, object]]) -> None:
+    """state holds the state of an inherited __reduce__, and the attributes that it omits."""
+    inherited_state, attributes = state
+    if inherited_state is not None:
+        instance.__setstate__(inherited_state)
+    for name, value in attributes.items():
+        if isinstance(slot := inspect.getattr_static(type(instance), name, None), MemberDescriptorType):
+            slot.__set__(instance, value)
+        else:
+            vars(instance)[name] = value
