@@ -1,6 +1,6 @@
 # An unnamed overwrite continued a job that had already committed
 
-**Found by** a tester of the publication fixes (a model). The fixer found the variant with a running job.
+**Found by** a tester of the publication fixes (a model). The developer found the variant with a running job.
 
 **Symptom.** `run --overwrite` exited with 0 and left the rows of an earlier input, or of a later job. The storage directory held
 the identical job as failed or running, after a restore, or after a local run had committed the same job id.

@@ -20,7 +20,7 @@ that quotes all text differs from a quotation. Of 111 generated unquoted listing
 need `quote = ''`. No valid listing of 228 was newly refused.
 
 **Open.** Quotes around fewer values stay, as in DuckDB (`tests/known_issues/test_csv_options.py`). The bytes do not tell a quoted
-value from one whose text has quotes.
+value from one whose text has quotes. The same test file shows the refusal of a column of quotations.
 
 **Cost.** A file whose dialect differs from the first one's is read two or more further times, and one without quotes once more.
 For 52 MB and for 100 small files the change was within the noise of a busy machine.

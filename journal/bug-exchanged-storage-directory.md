@@ -1,13 +1,13 @@
 # A storage directory that is restored or exchanged
 
-Examined by a fixer (a model) who had not written the restore's fix or the rule for repeated appends.
+Examined by a developer (a model) who had not written the restore's fix or the rule for repeated appends.
 
 **The restore's original case cannot pass unchanged.** It appends a file locally without an id, and then submits the same
 append to a cluster. A local client that is killed just before its exit leaves exactly that state, so accepting the second
 command would double that client's retry. `test_restored_job_is_not_applied_again` in tests/cli/test_storage_copies.py covers
 both parts on real processes: a restored overwrite leaves the later output, and a restored append exits with 0 and has its rows once.
 
-Three bugs reproduced, and another fixer (a model) fixed them.
+Three bugs reproduced, and another developer (a model) fixed them.
 
 **A backup that is no snapshot.** If it copied the output's parent before the publishing rename and the storage directory
 after it, the restored job was committed without an output. Its [outcome is now unknown](bug-unknown-outcome.md). If the backup

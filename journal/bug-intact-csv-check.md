@@ -23,3 +23,6 @@ matched DuckDB or failed as it does.
 
 **Tests.** `tests/sources/test_intact_files.py`: `test_union_*`, `test_short_file_has_the_delimiter_of_the_first_file`
 and `test_file_with_fewer_columns_than_names_is_not_bad`.
+
+`test_file_with_fewer_columns_than_names_is_not_bad` was later removed. Its first input now loads, as
+`test_union_has_a_file_with_fewer_columns_than_names` shows.

@@ -1,6 +1,6 @@
 # An interrupted local run undid a later commit, or reported an absent output
 
-**Found by** a tester of retries (a model). A fixer had suspected the first from the code.
+**Found by** a tester of retries (a model). A developer had suspected the first from the code.
 
 **Symptom.** A local overwrite was killed after its commit decision, and a cluster wrote the path. The next local command
 for that path, even a refused one, published the older rows. Separately, after a kill between the rename and the outcome

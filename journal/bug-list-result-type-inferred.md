@@ -4,7 +4,7 @@
 
 **Symptom.** In a list that an Arrow function or `map_batches` returned, each `dict` for a `MAP` got the keys of the whole batch,
 a `datetime` after a `date` lost its time, and one with an offset after a naive one was shifted. A hash above 2^63 failed the
-job. The fixer also saw a `pandas.Timestamp` lose its nanoseconds.
+job. The developer also saw a `pandas.Timestamp` lose its nanoseconds.
 
 **Cause.** PyArrow inferred the array's type, and the check of results saw only the converted array.
 

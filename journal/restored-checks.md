@@ -87,3 +87,26 @@ A tester (a model) who wrote none of them read the test changes of cef0e7c, d438
 found them at least as strict. c4398ae disables the silence timeouts so that only the tested cause remains. 5e4deef is weaker on
 purpose: two refusals of unreleased code became expected failures, because their heuristics rejected intact files. A developer
 (a model) who did not write 2d4aaa8 found its replacement as strict: the refused case now loads, and its lookups are asserted.
+
+## Review before the release
+
+A reviewer (a model) who wrote none of the changes compared each top-level definition under `tests` and `tools` that lost or changed
+a line, from 7cd2dce to 888cc0df and from 1e88f20 to 69a50ead, and read 7f67d85, 816518e0 and 1072da4d. Other tests that were both
+added and changed within one range were not compared. No faults were planted.
+
+| Change | Verdict |
+|---|---|
+| The delimiter test lost its multi-line values and doubled quotes (816518e0) | Weakened; restored beside the new input |
+| The expected failure of an append without a retry digest was deleted (1072da4d) | It still fails after a named append. Restored, with a README row. |
+| `test_union_pads_rows_beside_a_quoted_line_break` got `parallel = false` (8a32f8e9) | Weakened; both forms now run |
+| 7f67d85 deleted two tests of valid changes to a module variable | Weakened; restored |
+| It dropped the refusals of a change through an instance or `__import__`, and of a changed container | **Weaker on purpose:** the checks rejected ordinary jobs. The instance and the `dict` are expected failures. *Added:* `__import__`. |
+| It no longer requires equal hashes under the seeds 1 and 2 | Accepted: a pinned seed is honored, the hash must equal Python's, and different seeds fail the job |
+| The test of sniffed file order has two more rows (888cc0df) | As strict: the earlier input is now refused, and the ten quoted values still make the rows depend on the order |
+| `test_reduce_that_would_skip_init_is_reported` has another class (0197c96d) | As strict: the earlier class now loads, as the case `no_state` requires |
+| Nine nightly appends expect a refusal, and three cases were removed (1072da4d) | Accepted: an upgrade step names the change, and the rows are asserted with a job id |
+| A hung mount of a matched output's input may be accessed (6388b333) | Weaker: the earlier assertion is an expected failure in `test_hung_input_mounts.py` |
+| The simulator accepts an unknown outcome, and the retry of a removed output exits with 5 | Accepted: only if a user removed or hid a visible commit |
+| Overlapping appends and a job id of 0.5.0 expect a refusal; several messages changed | Accepted: intended behaviour |
+| A task has three more attempts after memory failures | As strict: the sequences stay exact |
+| Other expected failures moved to their areas, or were narrowed to the open case | Accepted, with their fixes |

@@ -107,6 +107,7 @@ def fill_state(): STATE["words"] = "spam"
 def read_state(): return STATE.get("words")
 def build_reader(): return lambda _: fill_state() or STATE.get("words")
 def build_writer(): return lambda _: STATE.update(words="spam") or read_state()
+def build_private_writer(): return lambda _: STATE.setdefault("words", "spam")
 def memoize(function): return lambda key: STATE.setdefault(key, function(key))
 def build_loader(): return lambda _: load_words() or max(WORDS)
 """
@@ -237,3 +238,24 @@ def test_function_may_import_a_plugin_that_the_program_has_imported(tmp_path):
 def test_program_may_fill_the_cache_of_an_installed_decorator(state_module):
     state_module.STATE["test"] = "cached"
     assert call_in_job(state_module.memoize(lambda _: state_module.fill_state() or "spam")) == ["spam", "spam"]
+
+
+def test_nested_function_may_change_a_copy_that_no_other_code_uses(state_module):
+    assert call_in_job(state_module.build_private_writer()) == ["spam", "spam"]
+
+
+@pytest.mark.parametrize(
+    ("package_source", "module_source", "statement"),
+    [
+        ("", "LIMITS['size'] = 5", "pass"),
+        ("", "def load_limits(): LIMITS.update(size=5)", "limits.load_limits()"),
+        ("", "def fill(target): target['size'] = 5\ndef load_limits(): fill(LIMITS)", "limits.load_limits()"),
+        ("", "", "limits.LIMITS['size'] = 5"),
+        ("from . import limits\nlimits.LIMITS['size'] = 5", "", "pass"),
+    ],
+)
+def test_job_may_repeat_a_change_to_a_container(tmp_path, package_source, module_source, statement):
+    source = f"LIMITS = {{'size': 0, 'names': {set('abcdefgh')}}}\n{module_source}"
+    modules = {"rules/__init__.py": package_source, "rules/limits.py": source}
+    definitions = f"def call(): from rules import limits; {statement}; return limits.LIMITS['size']\ncall()"
+    assert call_twice(store_function(tmp_path, modules, definitions, "call"), tmp_path) == "[5, 5]"

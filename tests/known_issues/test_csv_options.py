@@ -55,3 +55,9 @@ def test_doubled_quote_beside_an_invalid_row_without_strict_mode():
     write_files("csv", "id,text\n" + '1,"5"" disk"\n' * 40 + "2\n")
     with suppress(BadFileError):
         assert run_query("FROM read_csv('0.csv', ignore_errors = true, strict_mode = false)") == [(1, '5" disk')] * 40
+
+
+@pytest.mark.xfail(strict=True, raises=BadFileError, reason="a writer that quotes all text produces the same bytes")
+def test_later_unquoted_file_has_a_column_of_quotations():
+    write_files("tsv", "id\ttitle\n1\tplain\n", 'id\ttitle\n2\t"first"\n3\t"second"\n')
+    assert run_query("FROM '*.tsv'") == [(1, "plain"), (2, '"first"'), (3, '"second"')]

@@ -49,7 +49,7 @@ def build_reader(): return lambda _: {receiver}.fill_state() or STATE.get("word"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only calls of the module's functions are traced")
-@pytest.mark.parametrize("receiver", ["LOADER", "state_helper"])
+@pytest.mark.parametrize("receiver", ["LOADER", "state_helper", "__import__(__name__).LOADER"])
 def test_nested_function_sees_an_indirect_change_of_its_module_variable(tmp_path, monkeypatch, receiver):
     (directory := tmp_path / "site-packages").mkdir()
     (directory / "indirect_state.py").write_text(INDIRECT_STATE_MODULE.format(receiver=receiver))

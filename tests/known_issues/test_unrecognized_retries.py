@@ -75,3 +75,13 @@ def test_reported_append_with_a_process_value_in_a_class_is_applied_once(tmp_pat
     for is_first_run in (True, False):
         subprocess.run([sys.executable, "program.py"], cwd=tmp_path, check=is_first_run)
     assert read_ids(tmp_path / "table") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the manifest lists no input files")
+def test_retry_with_more_input_is_applied_once_after_an_append_without_a_retry_digest(session, path):
+    write_batches(path, 1)
+    append_query(session, path, job_id="first-night")
+    write_batches(path, 2)
+    with suppress(UsageError):
+        append_query(session, path)
+    assert read_ids(path).count(1) == 1

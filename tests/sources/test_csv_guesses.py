@@ -377,3 +377,11 @@ def test_stated_skip_counts_comments_above_a_partly_named_header():
     template = "FROM read_csv('0.csv', comment = '#', skip = {}, header = true, names = ['host'])"
     check_bad_file(template.format(2), "skip = 0")
     assert run_query(template.format(0)) == [("a.test", "spam")] * 4
+
+
+def test_lenient_sniffer_chooses_a_delimiter_that_drops_multiline_rows():
+    write_files("csv", '"id";"text"\n' + '"1";"a\n2;b;c\nd"\n"3";"5"" disk"\n"4";"a;b"\n' * 10)
+    options = "ignore_errors = true, strict_mode = false"
+    check_bad_file(f"FROM read_csv('0.csv', {options})", "Pass delim = ';'")
+    actual = run_query(f"FROM read_csv('0.csv', {options}, delim = ';', escape = '\"')")
+    assert actual == [(1, "a\n2;b;c\nd"), (3, '5" disk'), (4, "a;b")] * 10

@@ -59,9 +59,10 @@ def test_union_checks_the_columns_without_a_stated_type():
         run_script(format_script("FROM read_csv('*.csv', union_by_name = true, types = {code: 'VARCHAR'})"))
 
 
-def test_union_pads_rows_beside_a_quoted_line_break():
+@pytest.mark.parametrize("options", ["", ", parallel = false"])
+def test_union_pads_rows_beside_a_quoted_line_break(options):
     write_files("csv", 'a,b\n1,"x\ny"\n2\n', "a,c\n3,z\n")
-    run_script(format_script("FROM read_csv('*.csv', union_by_name = true, null_padding = true, parallel = false)"))
+    run_script(format_script(f"FROM read_csv('*.csv', union_by_name = true, null_padding = true{options})"))
     assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(1, "x\ny", None), (2, None, None), (3, None, "z")]
 
 

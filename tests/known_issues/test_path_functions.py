@@ -1,0 +1,29 @@
+"""Calls of query_table and glob whose result differs from DuckDB's."""
+
+import duckdb
+import pytest
+
+from partita.model.errors import PlanningError
+from tests.support.text_input import run_query, write_files
+
+
+@pytest.fixture(autouse=True)
+def change_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=PlanningError, reason="DuckDB cannot serialize the reader that the call binds")
+@pytest.mark.parametrize("path", ["ids.csv", "ids.parquet"])
+def test_query_table_reads_a_file_in_the_main_query(path):
+    duckdb.execute(f"COPY (SELECT 1 AS id) TO '{path}'")
+    assert run_query(f"FROM query_table('{path}')") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generated name contains the replacement of the call")
+def test_unaliased_columns_expression_with_glob_keeps_its_name_in_a_variable():
+    write_files("csv", "id\n1\n")
+    expression = "greatest(*COLUMNS(*)) + (SELECT count(*) FROM glob('*.csv'))"
+    setup = f"SET VARIABLE text = (SELECT to_json(t)::VARCHAR FROM (SELECT {expression} FROM range(1)) t);"
+    query = "SELECT getvariable('text') AS text"
+    with duckdb.connect() as connection:
+        assert run_query(query, setup) == connection.execute(setup + query).fetchall()
