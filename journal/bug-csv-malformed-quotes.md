@@ -27,3 +27,13 @@ A scan of 100 MB took 1.0 s instead of 0.8 s, and with an invalid row 2.5 s inst
 A large compressed file with a malformed quote can now exceed the task's memory in the serial reader.
 
 **Tests.** `tests/sources/test_malformed_quotes.py`, and `tests/known_issues/test_csv_scanner.py` for the open cases.
+
+## Regressions of the fix
+
+A tester of the fixes (a model) found that lines of a multi-line value with unescaped quotes became rows. The check forgot
+the malformed value at any later line with a quoted field, and expected an odd number of quotes in its last line. It now
+fails the job if any later line may close that value, and a footer no longer selects the serial reader. The test is
+`test_later_line_that_may_close_a_malformed_value_fails_the_job`. The cost was not measured.
+
+Still open, in `tests/known_issues/test_csv_scanner.py`: a value whose first and last line resemble rows, and two new
+false failures, on a later truncated file and on a quotation that spans rows under `null_padding`.

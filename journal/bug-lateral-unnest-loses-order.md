@@ -16,3 +16,9 @@ sort could shuffle them. DuckDB does not keep the left order for them either.
 **Cost** (not timed). Such an output is now sorted, and so cannot have `--bucket-output-by`. Plans without a sorted left side are unchanged.
 
 **Test.** `test_order_passes_a_lateral_unnest_or_lookup` in `tests/planner/test_file_order.py`.
+
+## Open
+
+A tester of the fixes (a model) found that the order is still lost if the subquery aggregates a list column or has
+`LIMIT 1`, because `is_unique` cannot prove a single row during lowering. Two patches of `is_unique` did not fix it.
+The expected failure is in `tests/known_issues/test_sql.py`.

@@ -47,3 +47,28 @@ def test_opening_quote_of_a_later_row_closes_an_unclosed_quote(tmp_path, monkeyp
     write_files("csv", 'id,text\n1,"a,b"\n2,"a\n3,"\nb"\n')
     with suppress(BadFileError):
         assert (3, "\nb") in run_query("FROM read_csv('0.csv', ignore_errors = true)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first and last line each resemble a complete row")
+@pytest.mark.parametrize("value", ['say "hi"\n3,a\n4,"bye" x', 'say "hi" x\n3,a\n4,"bye', 'the 5"\n3,a\nend'])
+def test_lines_of_a_value_with_unescaped_quotes_resemble_rows(tmp_path, monkeypatch, value):
+    monkeypatch.chdir(tmp_path)
+    write_files("csv", "id,text\n" + '1,"a,b"\n' * SAMPLED_ROW_COUNT + f'2,"{value}"\n')
+    with suppress(BadFileError):
+        assert run_query("FROM read_csv('0.csv', ignore_errors = true) WHERE id > 2") == []
+
+
+@pytest.mark.xfail(strict=True, raises=BadFileError, reason="the check uses the file's own dialect, without a quote")
+def test_later_small_file_is_truncated_in_a_quoted_value(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    content = "id,text,n\n" + '1,"a,b",2\n' * 500
+    write_files("csv", content, content + '9,"truncated')
+    assert run_query("FROM read_csv('*.csv', ignore_errors = true)") == [(1, "a,b", 2)] * 1000
+
+
+@pytest.mark.xfail(strict=True, raises=BadFileError, reason="the quotation may be a multi-line value")
+def test_quotation_spans_rows_of_an_unquoted_file_under_null_padding(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_files("csv", "id\ta\tb\n" + "1\ta\tb\n" * 40 + '2\t"Hi" there\n3\t"open\n4\tclose"\tb\n')
+    actual = run_query("FROM read_csv('0.csv', null_padding = true) WHERE id > 1")
+    assert actual == [(2, '"Hi" there', None), (3, '"open', None), (4, 'close"', "b")]

@@ -4,6 +4,8 @@ import hashlib
 
 import pytest
 
+from partita.duckdb_adapter.csv_dialects import Dialect
+from partita.duckdb_adapter.csv_quotes import find_quote_errors
 from tests.support.multiline_csv import write_pages
 from tests.support.text_input import SAMPLED_ROW_COUNT, check_bad_file, run_query, write_files
 
@@ -66,3 +68,39 @@ def test_unquoted_file_with_literal_quotes_and_an_invalid_row_is_accepted():
     expected = list(enumerate(['"Hi" there', '"open', "a", 'close"', '"Title"', "b"]))
     write_files("csv", "id\ttext\n" + "".join(f"{index}\t{text}\n" for index, text in expected) + "invalid\n")
     assert run_query("FROM read_csv('0.csv', ignore_errors = true)") == expected
+
+
+@pytest.mark.parametrize("suffix", ["", '4,"a,b"\n'])
+@pytest.mark.parametrize(
+    "value",
+    [
+        'say "hi" x\n3, "yes"\n3,a\nend',
+        'say "hi"\n3,"yes"\n3,a\nend',
+        'say "hi" x\n3,"a\nb"\nend',
+        'the 5" disk\n3,a\nand 3" one',
+        'say "hi" x\n3,a\n',
+        'say "hi" x\n3,a\n3, "yes"',
+        'say "hi" x\n3,a\n3, "yes" x',
+        'say "hi"\n3,a\n"Bye" x',
+        'the 5", wide\n3,a\nend',
+    ],
+)
+def test_later_line_that_may_close_a_malformed_value_fails_the_job(value, suffix):
+    write_files("csv", f'{SAMPLE}2,"{value}"\n{suffix}')
+    check_bad_file("FROM read_csv('0.csv', ignore_errors = true)", AMBIGUITY_PATTERN)
+
+
+@pytest.mark.parametrize("invalid_row", [UNESCAPED_ROW, '2,"Hi" there\n', '2,"a",b\n'])
+def test_rows_between_an_invalid_row_and_a_truncated_value_are_kept(invalid_row):
+    write_files("csv", f'{SAMPLE}{invalid_row}3,a\n4,"5"""\n5,"\nb"\n6,"truncated')
+    actual = run_query("FROM read_csv('0.csv', ignore_errors = true) WHERE id > 1")
+    assert actual == [(3, "a"), (4, '5"'), (5, "\nb")]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "expected"), [("Total: 1 row\n", False), ("3,a\nTotal: 2 rows\n", True), ('"a\nb",c\n', True)]
+)
+def test_footer_after_a_malformed_row_is_no_subsequent_record(suffix, expected):
+    lines = enumerate((UNESCAPED_ROW + suffix).splitlines(keepends=True), start=1)
+    dialect = Dialect(",", '"', '"', "", 0, False, {"id": "VARCHAR", "text": "VARCHAR"})
+    assert find_quote_errors(lines, dialect, 2, is_strict=True).has_subsequent_record == expected
