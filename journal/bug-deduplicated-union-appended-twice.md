@@ -7,4 +7,4 @@
 **Cause.** `client/repeated_rows.py` exempts such a union, because its unchanged branch may be a blocklist.
 
 **Open.** No fix was tried. Without the exemption, each new batch that is united with a blocklist would be refused. The
-project has no test.
+expected failure is in `tests/known_issues/test_unrecognized_retries.py`.

@@ -85,3 +85,15 @@ def test_retry_with_more_input_is_applied_once_after_an_append_without_a_retry_d
     with suppress(UsageError):
         append_query(session, path)
     assert read_ids(path).count(1) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the unchanged branch may be a blocklist")
+def test_deduplicated_union_with_one_replaced_branch_repeats_no_row(session, path):
+    query = "SELECT max(u.id) AS id FROM (FROM '{path}-1.parquet' UNION ALL FROM '{path}-2.parquet') u GROUP BY u.id"
+    write_batches(path, 1, 2)
+    append_query(session, path, query)
+    write_batches(path, 3)
+    os.replace(f"{path}-3.parquet", f"{path}-2.parquet")
+    with suppress(UsageError):
+        append_query(session, path, query)
+    assert read_ids(path).count(1) == 1
