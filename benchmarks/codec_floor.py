@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from multiprocessing import get_context
@@ -17,11 +17,16 @@ _SAMPLE_SECONDS = 1.5
 
 def measure_codec_floor(data: Path, output: Path, codec: str, level: int, cores: Sequence[int]) -> float:
     """Returns CPU seconds, scaled from the codecs' rates on page text while all cores are busy."""
-    sample_path = next((data / "pages").glob("*.parquet"))
+    costs = measure_codec_costs(next((data / "pages").glob("*.parquet")), codec, level, cores)
+    sizes = [sum_uncompressed_bytes(directory.rglob("*.parquet")) for directory in (data, output)]
+    return costs[0] * sizes[0] + costs[1] * sizes[1]
+
+
+def measure_codec_costs(sample_path: Path, codec: str, level: int, cores: Sequence[int]) -> list[float]:
+    """Returns the CPU seconds per uncompressed byte of decompression and of compression."""
     with ProcessPoolExecutor(len(cores), get_context("spawn")) as pool:
         costs = list(pool.map(partial(_measure_seconds_per_byte, sample_path, codec, level), cores))
-    decompress_cost, compress_cost = (sum(values) / len(values) for values in zip(*costs, strict=True))
-    return decompress_cost * _sum_uncompressed_bytes(data) + compress_cost * _sum_uncompressed_bytes(output)
+    return [sum(values) / len(values) for values in zip(*costs, strict=True)]
 
 
 def _measure_seconds_per_byte(path: Path, codec: str, level: int, core: int) -> tuple[float, float]:
@@ -42,6 +47,6 @@ def _time_pages(function, pages: Sequence[pa.Buffer]) -> float:
     return (time.thread_time() - start_seconds) / (page_count * _PAGE_BYTES)
 
 
-def _sum_uncompressed_bytes(directory: Path) -> int:
-    footers = map(pq.read_metadata, directory.rglob("*.parquet"))
+def sum_uncompressed_bytes(paths: Iterable[Path]) -> int:
+    footers = map(pq.read_metadata, paths)
     return sum(footer.row_group(index).total_byte_size for footer in footers for index in range(footer.num_row_groups))

@@ -6,6 +6,7 @@ every chunkserver, as root. The client prints one JSON line per run. A run is on
     generate:FILES:ROWS[:SCALE]
                          write the input; a file of 50,000 rows has 92 MB, unless SCALE multiplies the texts' lengths
     grow                 add 2% of the files and 1% of the blocklist
+    floor                the CPU time of the codecs alone, at the rate that each compute node measures
     copy[:share=SHARE]   read the input and write the job's share of it, without any computation
     spark[:OPTION...]    the job in Spark
     TREE[:OPTION...]     the job with the source tree that --tree calls TREE
@@ -18,11 +19,13 @@ An OPTION goes to `partita run`, except these:
     jobs=N, delay=SECONDS
                          run N variants of the job, submitted SECONDS apart
     outputs=N            write those N variants from one job, which decodes the input once
-    FAULT@START[-END]    in seconds: `freeze` stops one chunkserver, `slow` stops it for nine tenths of the time, and
-                         `kill` kills the driver, which has a standby, and a tenth of the workers
+    FAULT@START[-END]    in seconds: `freeze` stops one chunkserver, `slow` stops it for nine tenths of the time,
+                         `pause` stops a quarter of the workers, and `kill` kills the driver,
+                         which has a standby, and a tenth of the workers
 """
 
 import argparse
+import gzip
 import json
 import multiprocessing
 import os
@@ -30,6 +33,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -43,7 +47,9 @@ import numpy as np
 
 from benchmarks import distributed_crawl
 from benchmarks.barrier import Barrier
+from benchmarks.codec_floor import measure_codec_costs, sum_uncompressed_bytes
 from benchmarks.machine_usage import drop_caches, record_usage
+from benchmarks.time_breakdown.recording import HOOKS_DIRECTORY, NodeTrace
 from tests.support.configured_driver import build_python_command
 from tools.moosefs import FIRST_CHUNKSERVER_PORT, MooseFs
 
@@ -86,6 +92,7 @@ class Run:
         self.fault_status: dict[str, Any] = {}
         """What `partita status` said shortly before the end of a chunkserver's fault."""
         self.node: subprocess.Popen[str] | None = None
+        self.trace: NodeTrace | None = None
 
     def measure(self) -> dict[str, Any]:
         if self.version == "generate":
@@ -93,27 +100,41 @@ class Run:
             crawl = distributed_crawl.Crawl(self.args.seed, rows_per_file, file_count, 0, *text_scale)
             return self._add_files(crawl, file_count)
         if self.version == "grow":
-            crawl = distributed_crawl.Crawl(*self._read_description()["crawl"]) if self.args.role != "storage" else None
+            crawl = (
+                distributed_crawl.Crawl(*self._read_description()["crawl"])
+                if self.is_client or self.is_compute
+                else None
+            )
             return self._add_files(crawl, crawl and crawl.first_file_count // 50)
+        if self.version == "floor":
+            return self._measure_floor()
+        directories = self.member_directories or self.output_directories
         with ExitStack() as stack:
+            if self.args.trace_directory and self.version in dict(self.args.tree):
+                directory = stack.enter_context(tempfile.TemporaryDirectory())
+                self.trace = NodeTrace(Path(directory), os.path.commonpath([self.args.data, self.directory]))
             start_engine = {"copy": self._start_copy, "spark": self._start_spark}.get(self.version, self._start_partita)
             run_workload = start_engine(stack)
             self.gather_values()
             self._prepare_node()
             self.gather_values()
-            with record_usage(self.args.interface) as usage:
+            if self.trace:
+                self.trace.start_sampling()
+            with record_usage(self.args.interface, self._list_processes()) as usage:
                 fault_thread = threading.Thread(target=self._inject_fault)
                 fault_thread.start()
                 result = run_workload() if self.is_client or self.version == "copy" else {}
                 self.gather_values()
             fault_thread.join()
-        result |= self.fault_status | summarize_usage(self.gather_values((self.args.role, usage)))
-        directories = self.member_directories or self.output_directories
-        if self.version != "copy":
-            digests = self.gather_values(list(map(self._compute_digest, directories)) if self.is_compute else None)
-            if self.is_client:
-                actual = list(map(distributed_crawl.add_digests, zip(*digests, strict=True)))
-                result["is_exact"] = actual == self._read_description()["digests"][: len(directories)]
+            result |= self.fault_status | summarize_usage(self.gather_values((self.args.role, usage)))
+            if self.version != "copy":  # The driver cleans up meanwhile.
+                digests = self.gather_values(list(map(self._compute_digest, directories)) if self.is_compute else None)
+                if self.is_client:
+                    actual = list(map(distributed_crawl.add_digests, zip(*digests, strict=True)))
+                    result["is_exact"] = actual == self._read_description()["digests"][: len(directories)]
+            if self.trace:
+                self._save_traces(self.trace)
+        self.gather_values()
         paths = [path for directory in directories for path in self._select_own_paths(directory)]
         if not self.is_storage_shared:
             paths += self._select_own_paths(self.directory / "storage", "**/*")
@@ -121,6 +142,32 @@ class Run:
             for path in paths:
                 pool.submit(os.truncate, path, 0)  # MooseFS frees an unlinked file only after minutes.
         return result
+
+    def _save_traces(self, trace: NodeTrace) -> None:
+        slot_count = int("".join(self.worker_options).removeprefix("--slots=") or CORE_COUNT)
+        node = {"role": self.args.role, "index": self.args.index, "slot_count": slot_count}
+        if traces := self.gather_values(trace.collect_records() | node):
+            path = self.args.trace_directory / f"{self.job_ids[0]}.json.gz"
+            path.write_bytes(gzip.compress(json.dumps(traces).encode(), 3))
+
+    def _list_processes(self) -> dict[str, list[int]]:
+        """Returns the ids of this node's MooseFS processes and of its driver or worker."""
+        prefix = {"storage": "chunkserver", "master": "master"}.get(self.args.role, "mount")
+        pattern = f"{self.args.mount_name or prefix + '*'}/pid"
+        paths = self.args.moosefs_state.glob(pattern) if self.args.moosefs_state else ()
+        return {"moosefs": [int(path.read_text()) for path in paths], "partita": [self.node.pid] if self.node else []}
+
+    def _measure_floor(self) -> dict[str, Any]:
+        """A node's rate is in input bytes per second, before compression."""
+        values = None
+        if paths := self._list_own_pages():
+            costs = measure_codec_costs(paths[0], "zstd", 1, sorted(os.sched_getaffinity(0)))
+            values = CORE_COUNT / (costs[0] + costs[1] * self.output_share), sum_uncompressed_bytes(paths)
+        rates, sizes = zip(*self.gather_values(values) or [(1, 0)], strict=True)
+        return {"wall_seconds": round(sum(sizes) / sum(rates), 2), "node_rates": sorted(map(round, rates))}
+
+    def _list_own_pages(self) -> list[Path]:
+        return [path for item in self._select_own_paths(self.args.data / "pages", "*") for path in item.iterdir()]
 
     def _compute_digest(self, directory: Path) -> distributed_crawl.Digest:
         if self.is_table and (directory / "_delta_log").exists():
@@ -166,7 +213,8 @@ class Run:
         """Drops cached data, and contacts each chunkserver so that no run pays for address resolution."""
         if self.is_client:
             return
-        drop_caches()
+        if not self.args.keep_caches:
+            drop_caches()
         with ThreadPoolExecutor(len(self.args.storage_hosts)) as pool:
             for host in self.args.storage_hosts:
                 pool.submit(lambda address: socket.create_connection(address).close(), (host, FIRST_CHUNKSERVER_PORT))
@@ -179,6 +227,9 @@ class Run:
         if self.fault == "kill":
             if self.node is not None and self.args.index % 10 == 0:
                 os.killpg(self.node.pid, signal.SIGKILL)
+        elif self.fault == "pause":
+            if self.is_compute and self.args.index % 4 == 0:
+                os.killpg(self.node.pid, signal.SIGSTOP)
         elif self.is_client:
             time.sleep(end_seconds[0] - start_seconds - 3)
             job, workers = self._read_status(self.job_ids[0]), self._read_status().get("workers", ())
@@ -200,12 +251,13 @@ class Run:
         return sorted(directory.glob(pattern))[self.args.index :: self.args.compute_nodes] if self.is_compute else []
 
     def _start_copy(self, _: ExitStack) -> Callable[[], dict[str, Any]]:
-        paths = [path for item in self._select_own_paths(self.args.data / "pages", "*") for path in item.iterdir()]
+        paths = self._list_own_pages()
         if self.is_client:
             self.output_directory.mkdir(parents=True)
 
         def copy_file(path: Path) -> None:
             with path.open("rb", 0) as source, (self.output_directory / path.name).open("wb", 0) as target:
+                os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 while block := source.read(COPY_BLOCK_BYTES):
                     target.write(memoryview(block)[: int(len(block) * self.output_share)])
                 os.fsync(target.fileno())
@@ -224,11 +276,13 @@ class Run:
         return copy_files
 
     def _build_command(self, *arguments: str) -> list[str]:
-        python_path = os.pathsep.join([f"{dict(self.args.tree)[self.version]}/src", os.environ.get("PYTHONPATH", "")])
+        python_paths = [f"{dict(self.args.tree)[self.version]}/src", os.environ.get("PYTHONPATH", "")]
+        python_path = os.pathsep.join([str(HOOKS_DIRECTORY)] * bool(self.trace) + python_paths)
+        variables = [f"PYTHONPATH={python_path}", *(self.trace.variables if self.trace else ())]
         storage_option = f"--storage={self.directory / 'storage'}"
         is_configured = self.config_fields and arguments[0] == "driver"
         python_command = build_python_command(**self.config_fields) if is_configured else [sys.executable]
-        return ["env", f"PYTHONPATH={python_path}", *python_command, "-m", "partita", *arguments, storage_option]
+        return ["env", *variables, *python_command, "-m", "partita", *arguments, storage_option]
 
     def _start_partita(self, stack: ExitStack) -> Callable[[], dict[str, Any]]:
         """Returns the function with which the client runs the job."""
@@ -280,7 +334,7 @@ class Run:
         except subprocess.TimeoutExpired:
             report = self._read_status(job_id)
         result = {name: value for name, value in report.items() if isinstance(value, int) or name in REPORT_FIELDS}
-        result["wall_seconds"] = round(time.time() - started_at, 2)
+        result |= {"id": job_id, "started_at": started_at, "wall_seconds": round(time.time() - started_at, 2)}
         for stage in report.get("stages", ()):
             seconds = ((stage["started_at"] or started_at) - started_at, stage["wall_seconds"], stage["cpu_seconds"])
             result.setdefault("stages", {})[stage["name"]] = [stage["task_count"], *(round(s, 1) for s in seconds)]
@@ -341,7 +395,7 @@ def summarize_usage(usages: Sequence[tuple[str, dict[str, list[float]]]]) -> dic
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("runs", nargs="+", metavar="RUN")
-    parser.add_argument("--role", choices=["client", "compute", "storage"], required=True)
+    parser.add_argument("--role", choices=["client", "compute", "storage", "master"], required=True)
     parser.add_argument("--index", type=int, default=0, help="this node's index within its role")
     parser.add_argument("--client-host", required=True)
     parser.add_argument("--storage-hosts", type=lambda text: text.split(","), required=True, metavar="HOST,...")
@@ -350,14 +404,21 @@ def main() -> None:
     parser.add_argument("--work-directory", type=Path, required=True, help="a directory on the mount")
     parser.add_argument("--series", default="run", help="prefixes the job ids; new for each use of a work directory")
     parser.add_argument("--tree", nargs=2, action="append", default=[], metavar=("TREE", "DIRECTORY"))
-    parser.add_argument("--moosefs-state", type=Path, help="the chunkservers' state directory, for faults")
+    parser.add_argument("--moosefs-state", type=Path, help="this node's state directory, for faults and CPU times")
+    parser.add_argument("--mount-name", help="this node's mount, if the state directory has several")
+    parser.add_argument("--has-master", action="store_true", help="the master's machine runs this program too")
+    parser.add_argument("--keep-caches", action="store_true", help="for nodes that share one machine")
+    parser.add_argument("--trace-directory", type=Path, help="the client saves traces here, for time_breakdown")
     parser.add_argument("--interface", default="eth0", help="the network interface whose traffic is counted")
     parser.add_argument("--timeout", type=float, default=240, help="seconds after which a job is ended")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
-    barrier = Barrier(args.client_host, args.compute_nodes + len(args.storage_hosts), args.role == "client")
+    other_node_count = args.compute_nodes + len(args.storage_hosts) + args.has_master
+    barrier = Barrier(args.client_host, other_node_count, args.role == "client")
     for run_index, name in enumerate(args.runs):
+        started_at = time.monotonic()
         result = Run(args, barrier, run_index).measure()
+        result["total_seconds"] = round(time.monotonic() - started_at, 1)
         if args.role == "client":
             print(json.dumps({"run": name} | result), flush=True)
 
