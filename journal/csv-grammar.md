@@ -115,8 +115,17 @@ backslashes were doubled. The plan therefore records whether a sampled file has 
 Fuzzer seed 51065 (`text`) states a `skip` beyond the end of the file. Neither engine returns a row; DuckDB names the column after
 the skipped line 1, and Partita `column0`. It stays so.
 
+## Evidence instead of the absence of doubt
+
+Those rules still dropped the first line under `SELECT *`, above hosts, in daily versions of one list, and when the first word was
+an alias or keyword of the script (`a`, `from`). A header of text now needs evidence. Any word above hosts used to count, but
+`intranet` is a host, so only the name of their kind does. Refusing several text columns under `SELECT *` was rejected: `name,city` is
+an ordinary header, and `spam,en` has the same shape. That stays a known issue.
+
+TSV quotes were removed whenever some writer might have had a reason, column by column, so `"Hello, world"` and `"1984"` lost them. One
+writer's rule must now explain the whole file. A file that is byte for byte such an export is read as one.
+
 ## What stays as in DuckDB
 
-A blank line in a table of one column is a NULL, because DuckDB writes a NULL so. The first word of a list without a header
-becomes its name under `SELECT *`, unless it is a host, a URL or a hash. Bytes that are valid under the pinned dialect are read as such, even
+A blank line in a table of one column is a NULL, because DuckDB writes a NULL so. Bytes that are valid under the pinned dialect are read as such, even
 if a faulty writer meant one value: `2,"the 5"`, `3,a` and `4,end"` are three rows.

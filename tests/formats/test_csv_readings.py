@@ -41,8 +41,40 @@ def test_first_word_is_no_header_if_the_script_does_not_name_it(setup, query):
 @pytest.mark.parametrize(
     ("contents", "query"),
     [
-        (["word\nspam\n"], "FROM '0.csv'"),
-        (["word\nspam\n"], "SELECT count(*) FROM '0.csv'"),
+        (["spam\nscam\n"], "FROM read_csv('0.csv'{})"),
+        (["spam\nscam\n"], "SELECT count(*) FROM read_csv('0.csv'{})"),
+        (["spam\nscam\n", ""], "FROM read_csv('*.csv'{}) AS t(term)"),
+        (["spam\nscam\n", "spam\njunk\nscam\n"], "FROM read_csv('?.csv'{}) AS t(term) ORDER BY ALL"),
+        (["intranet\na.test\nb.test\n"], "FROM read_csv('0.csv'{}) AS t(host)"),
+        (["webhost\na.test\nb.test\n"], "FROM read_csv('0.csv'{})"),
+        (["casino\nhttps://a.test/\n"], "FROM read_csv('0.csv'{}) AS t(url)"),
+        (["spam,en\nscam,de\n"], "SELECT term FROM read_csv('0.csv'{}) AS t(term, language)"),
+        (["a\nthe\n"], "SELECT a.term FROM read_csv('0.csv'{}) AS a(term)"),
+        (["from\nthe\n"], "SELECT term FROM read_csv('0.csv'{}) AS t(term)"),
+        (["lower\nthe\n"], "SELECT lower(term) AS word FROM read_csv('0.csv'{}) AS t(term)"),
+    ],
+)
+def test_first_line_of_a_list_is_never_dropped(contents, query):
+    write_files("csv", *contents)
+    with pytest.raises(PlanningError, match=r"may be a row or a header.*Pass header = false"):
+        run_query(query.format(""))
+    query = query.format(", header = false")
+    assert run_query(query) == duckdb.sql(query.replace("*.csv", "0.csv")).fetchall()
+
+
+@pytest.mark.parametrize(
+    ("contents", "query"),
+    [
+        (["word\nspam\n"], "SELECT word FROM '0.csv'"),
+        (["word\nspam\n"], "SELECT count(list.word) FROM '0.csv' AS list"),
+        (["word\nspam\n"], "SELECT word.upper() AS term FROM '0.csv'"),
+        (["page\na.test\n"], "SELECT page FROM '0.csv'"),
+        (["url\nhttps://a.test/\n"], "FROM '0.csv'"),
+        (["blocked_host\na.test\n"], "SELECT count(*) FROM '0.csv'"),
+        (["name,city\nAda,Paris\n"], "FROM '0.csv'"),
+        (["name,city\nAda,Paris\n"], "SELECT count(*) FROM '0.csv'"),
+        (["name,city\nAda,Paris\n"], "SELECT name, #2 AS town FROM '0.csv'"),
+        (["Host name,Reason\na.test,spam\n"], "FROM '0.csv' AS t(x, y)"),
         (["Bad word\nspam\n"], """SELECT upper("bad WORD") AS term FROM '0.csv'"""),
         (["word\nspam\n"], "FROM read_csv('0.csv', header = true) AS t(term)"),
         (["word\nspam\n", "word\nscam\n"], "FROM '*.csv' AS t(term)"),
@@ -99,11 +131,34 @@ def test_export_of_python_is_accepted(values, delimiter, quoting):
 
 
 @pytest.mark.parametrize(
-    "rows", ['1\t"a, b"\n2\tcat\n', '1\t"#a"\n2\tcat\n', '1\t"cat"\n2\tNA\n', '1\t"NA"\n2\tcat\n', '1\t" a"\n2\tcat\n']
+    "content",
+    [
+        'n\tw\r\n1\t"a, b"\r\n2\tcat\r\n',  # Excel
+        'n\tw\n1\t"#a"\n2\tcat, dog\n3\t""\n',  # DuckDB
+        '1\t"cat"\n2\tNA\n',  # R without a header
+        '"n"\t"w"\n1\t"cat"\n2\tdog\n',
+        'n\tw\n1\t"cat"\n2\t"5"" disk"\n3\tdog\n',
+    ],
 )
-def test_tsv_quotes_that_a_writer_needs_are_removed(rows):
-    write_files("csv", f"n\tw\n{rows}")
+def test_tsv_quotes_that_a_writer_needs_are_removed(content):
+    write_files("csv", content)
     assert run_query("FROM '0.csv'") == duckdb.sql("FROM read_csv('0.csv', quote = '\"', comment = '')").fetchall()
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        *(f"n\tw\n1\t{field}\n2\tcat\n" for field in ('"Hello, world"', '"a; b"', '"NA"', '" a"', '"1984"')),
+        'n\tw\n1\t"cat"\n2\t"dog"\n',
+        '1\ten\t"cat"\n2\tde\t"dog"\n',
+        'n\tv\tw\r\n1\ta, b\t"c, d"\r\n',
+        'n\tw\n1\t"#a"\n' + "2\tcat\n" * 300_000 + "3\tC#\n",
+    ],
+    ids=lambda content: content[:30],
+)
+def test_tsv_quotes_that_no_writer_explains_are_refused(content):
+    write_files("csv", content)
+    check_bad_file("FROM '0.csv'", "two readings. Pass quote = ''")
 
 
 def test_doubled_quote_proves_the_quoting_of_the_other_files():
@@ -112,7 +167,7 @@ def test_doubled_quote_proves_the_quoting_of_the_other_files():
 
 
 def test_explain_prints_the_chosen_reading(tmp_path):
-    write_files("csv", 'spam\ten\nscam\t"de"\n')
+    write_files("csv", 'spam\ten\nscam\t"#de"\n')
     Path("job.sql").write_text("COPY (FROM '0.csv') TO 'output' (FORMAT parquet)")
     output = run_command("explain", "job.sql", cwd=tmp_path).stdout
     assert "header = true" in output

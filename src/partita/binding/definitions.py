@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
 from partita.duckdb_adapter.script import SetupStatement
-from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
+from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, list_reserved_words, tokenize
 from partita.model.identifiers import fold_case
 
 DYNAMIC_QUERY_NAMES = frozenset({"query", "query_table"})
@@ -12,6 +12,19 @@ DYNAMIC_QUERY_NAMES = frozenset({"query", "query_table"})
 
 def list_names(text: str) -> set[str]:
     return {fold_case(token.name) for token in tokenize(text) if token.is_name}
+
+
+def list_column_references(text: str) -> set[str]:
+    """Returns the names that may refer to a column: no reserved keyword, function, qualifier or alias after AS."""
+    tokens = [token for token in tokenize(text) if token.kind != "comment"]
+    words = ["", *(token.word for token in tokens), "", "", ""]
+    return {
+        fold_case(token.name)
+        for index, token in enumerate(tokens, start=1)
+        if token.is_name and (words[index - 1] == "." or token.word not in list_reserved_words())
+        if words[index - 1] != "AS" and words[index + 1] != "("
+        if words[index + 1] != "." or words[index + 3] == "("  # A chained call, such as host.lower().
+    }
 
 
 def list_defined_names(statements: Iterable[SetupStatement], *kinds: str) -> set[str]:

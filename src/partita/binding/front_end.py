@@ -11,6 +11,7 @@ import msgspec
 
 from partita.binding.definitions import (
     DYNAMIC_QUERY_NAMES,
+    list_column_references,
     list_defined_names,
     list_names,
     list_unused_views,
@@ -132,10 +133,9 @@ class _ScriptBinder:
             for index, source in enumerate(self._sources.sources)
         )
         names = {fold_case(name) for query in (*self._table_queries, *self._queries) for name in query.column_names}
-        names |= _list_script_names(script)
         for source, listing in zip(sources, self._sources.listings, strict=True):
             check_time_columns(source, self._binder)
-            _check_column_names(self._binder.connection, source, listing, names)
+            _check_column_names(self._binder.connection, source, listing, _list_script_texts(script), names)
         settings = [statement.name for statement in statements if statement.kind == "setting"]
         return BoundScript(
             tuple(self._queries),
@@ -266,10 +266,16 @@ def _name_statement(label: str) -> Iterator[None]:
 
 
 def _check_column_names(
-    connection: duckdb.DuckDBPyConnection, source: Source, listing: Sequence[InputFile], names: Collection[str]
+    connection: duckdb.DuckDBPyConnection,
+    source: Source,
+    listing: Sequence[InputFile],
+    texts: Sequence[str],
+    output_names: Collection[str],
 ) -> None:
-    if listing:
-        get_format(source.format).check_column_names(connection, source, listing[0].path, names)
+    if listing and source.is_text:
+        names = {name for text in texts for name in list_column_references(text)}
+        paths = (file.path for file in listing)
+        get_format(source.format).check_column_names(connection, source, paths, names, output_names)
 
 
 def _bind_query(
@@ -419,7 +425,7 @@ class _SourceTables:
         for index, source in enumerate(sources):
             if (name := f"{SOURCE_TABLE_PREFIX}{index}") in names:
                 check_refused_fields(source)
-                _check_column_names(self._binder.connection, source, self.listings[index], names)
+                _check_column_names(self._binder.connection, source, self.listings[index], [query], ())
                 paths = [file.path for file in self.listings[index]]
                 is_excluded = partial(is_excluded_file, self._binder, query, name, source, paths)
                 check_variable_input(self._binder.connection, source, paths, is_excluded)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cache
 
 import duckdb
 
@@ -53,6 +54,14 @@ def tokenize(text: str) -> list[Token]:
         tokens.append(Token(kind.name, token_text.rstrip(), start))
         start += len(token_text)
     return tokens
+
+
+@cache
+def list_reserved_words() -> frozenset[str]:
+    """Returns the upper-case keywords that name a column only in quotes."""
+    sql = "SELECT upper(keyword_name) FROM duckdb_keywords() WHERE keyword_category IN ('reserved', 'type_function')"
+    with duckdb.connect(config={"threads": 1}) as connection:
+        return frozenset(word for (word,) in connection.execute(sql).fetchall())
 
 
 def get_text(text: str, tokens: Sequence[Token]) -> str:

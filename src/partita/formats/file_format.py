@@ -1,7 +1,7 @@
 """What Partita needs to know about a file format: its schema, its checks and its scan."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import ClassVar
 
 import duckdb
@@ -34,11 +34,17 @@ class FileFormat(ABC):
     def create_checker(self, connection: duckdb.DuckDBPyConnection, source: Source) -> FileChecker: ...
 
     def check_column_names(  # noqa: B027
-        self, connection: duckdb.DuckDBPyConnection, source: Source, first_path: str, script_names: Collection[str]
+        self,
+        connection: duckdb.DuckDBPyConnection,
+        source: Source,
+        paths: Iterable[str],
+        script_names: Collection[str],
+        output_names: Collection[str],
     ) -> None:
-        """Raises PlanningError if the script suggests that the detected column names are data.
+        """Raises PlanningError if the detected column names may be data.
 
-        script_names are its identifiers and output columns, in lower case. source.field_usage must describe it.
+        script_names are the script's column references, and output_names its result columns, in lower case.
+        source.field_usage must describe that script.
         """
 
     def select_duckdb_options(self, source: Source) -> Mapping[str, str]:

@@ -5,9 +5,9 @@ Unless stated otherwise, a function raises ValueError with the option to pass if
 
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cache
-from itertools import takewhile
+from itertools import islice, takewhile
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from partita.formats.csv.headers import (
     may_be_numbered_header,
     may_be_row,
     may_name_labeled_rows,
+    names_values,
 )
 from partita.formats.csv.layout import (
     HEAD_RECORD_COUNT,
@@ -41,6 +42,7 @@ from partita.formats.csv.sniffer import sniff_sample
 from partita.model.errors import PlanningError
 
 _SAMPLE_RECORD_COUNT = 2048
+_COMPARED_FILE_COUNT = 10
 _DELIMITER = re.compile(f"[{''.join(DELIMITER_CANDIDATES)}]".encode())
 _NON_DECIMAL_COMMA = re.compile(rb"(?<!\d),|,(?!\d)|,\d+,")
 _APOSTROPHE_FIELD = rb"(?:^|%b)'[^']*(?:(?:''|(?<=\\)')[^']*)*'(?:%b|$)"
@@ -94,16 +96,27 @@ def extend_union(path: str, stated: StatedOptions, dialect: Dialect) -> Dialect:
     return replace(dialect, header_names=(*dialect.header_names, *(n for i, n in enumerate(names) if i not in indexes)))
 
 
-def check_unnamed_header(path: str, dialect: Dialect) -> None:
-    """For a script that reads the file's only column without naming it. Raises PlanningError unless values prove it."""
-    head = CsvReader(path, dialect).head
-    if table := find_table(head, dialect):
-        fields, *rows = map(head.decode_fields, table)
-        if not is_evident_header(fields, rows):
-            raise PlanningError(
-                f"input file {path} is unusable: {head.describe_record(table[0])} may be a row or a header, "
-                "and the script uses no column of that name. Pass header = false or header = true."
-            )
+def check_unnamed_header(paths: Iterable[str], dialect: Dialect) -> None:
+    """For text columns of which the script names none. Raises PlanningError unless the files prove their header.
+
+    Two files prove it if they share no row, because versions of one list also start with the same line.
+    """
+    message, first_rows = "", None
+    for path in islice(paths, _COMPARED_FILE_COUNT):
+        try:
+            head = CsvReader(path, dialect).head
+            fields, *rows = map(head.decode_fields, table := find_table(head, dialect))
+        except (OSError, ValueError):  # The file is empty, or the snapshot reports it.
+            continue
+        if names_values(fields, rows) or (first_rows is not None and first_rows.isdisjoint(map(tuple, rows))):
+            return
+        if first_rows is None:
+            message = f"input file {path} is unusable: {head.describe_record(table[0])} may be a row or a header"
+            first_rows = set(map(tuple, rows))
+    if message:
+        raise PlanningError(
+            f"{message}, and the script names no such column. Pass header = false or header = true, or name the column."
+        )
 
 
 def _choose_delimiter(heads: dict[str, Head], stated: StatedOptions, dialect: Dialect) -> str:

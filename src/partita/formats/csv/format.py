@@ -1,6 +1,6 @@
 """Reads CSV files."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import duckdb
 from msgspec.structs import replace
@@ -34,17 +34,24 @@ class CsvFormat(TextFormat):
         return CsvChecker(connection, source)
 
     def check_column_names(
-        self, connection: duckdb.DuckDBPyConnection, source: Source, first_path: str, script_names: Collection[str]
+        self,
+        connection: duckdb.DuckDBPyConnection,
+        source: Source,
+        paths: Iterable[str],
+        script_names: Collection[str],
+        output_names: Collection[str],
     ) -> None:
-        """Only one file of one text column is in doubt: several files must have the same header."""
-        dialect, column = parse_dialect_options(source.options), source.columns[0]
-        name, is_list = fold_case(column.name), len(dialect.header_names) == 1 and column.type == "VARCHAR"
-        if not (source.call and source.file_count == 1 and dialect.header and is_list) or name in script_names:
+        """A table of several text columns is in doubt only if the script reads one by position or under an alias."""
+        dialect = parse_dialect_options(source.options)
+        columns = source.columns[: len(dialect.header_names)]
+        names = {fold_case(column.name) for column in columns}
+        is_text = all(column.type == "VARCHAR" for column in columns)
+        if not (source.call and dialect.header and is_text and names.isdisjoint(script_names)):
             return
         stated = StatedOptions(connection, source.call.options)
-        is_used = source.field_usage.includes((name,)) or "column0" in script_names
-        if is_used and stated.header is None and not stated.names:
-            check_unnamed_header(first_path, dialect)
+        is_renamed = any(source.field_usage.includes((name,)) for name in names) and names.isdisjoint(output_names)
+        if stated.header is None and not stated.names and (len(names) == 1 or is_renamed or "column0" in script_names):
+            check_unnamed_header(paths, dialect)
 
     def select_duckdb_options(self, source: Source) -> Mapping[str, str]:
         return {name: text for name, text in source.options.items() if name not in _INTERNAL_OPTIONS}

@@ -14,6 +14,11 @@ _FIELD_PATH = re.compile(
     r"(?i)[a-z_]\w*(\.\w+)*\.(\d+|\w*_\w*|ur[il]s?|href|domain|hostname|path|file(name)?|hash|digest|md5|sha\d+|ip)"
 )
 """A dotted column name whose last part is no top-level domain."""
+_ENTRY_NAME = re.compile(
+    r"(?i)(.*[ _.])?(ur[il]|link|host ?(name)?|domain|(web)?site|ip|address|e-?mail|hash|digest|md5|sha\d+|id|path|"
+    r"file ?(name)?)s?"
+)
+"""Names the kind of a list entry. Any other word may be an entry itself, such as a host without a dot."""
 _MISSING_VALUE = re.compile(r"(?i)\s*(#?n/?a|null|none|nil|nan|-?inf(inity)?|unknown|\\N|[-?.]+)?\s*")
 _NUMBER = re.compile(r"[+-]?\d[\d.,:/ eE+-]*")
 """Also a date or a time."""
@@ -63,6 +68,17 @@ def is_evident_header(fields: Sequence[str], rows: _Rows, min_row_count: int = 1
         return False
     columns = (_list_values(rows, index) for index in range(len(fields)))
     return any(len(values) >= min_row_count and all(map(is_value, values)) for values in columns)
+
+
+def names_values(fields: Sequence[str], rows: _Rows) -> bool:
+    """Whether a field is a word above only numbers, or the name of their kind above only list entries."""
+    for index, name in enumerate(fields):
+        values = list(filter(None, _list_values(rows, index)))
+        if _ENTRY_NAME.fullmatch(name) and all(map(is_value, values)):
+            return True
+        if is_word(name) and values and all(map(_NUMBER.fullmatch, values)):
+            return True
+    return False
 
 
 def may_be_numbered_header(fields: Sequence[str], rows: _Rows) -> bool:

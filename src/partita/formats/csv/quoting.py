@@ -5,8 +5,8 @@ Planning pins one only if a sampled file contradicts RFC 4180. The snapshot refu
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from itertools import zip_longest
+from collections.abc import Iterable
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -25,8 +25,7 @@ _INNER_QUOTE = re.compile(rb'"(?<=[^"\t\r\n]")(?<!(?<![^\t\r\n]) ")(?!"| *(?![^\
 """A single quote character within a TSV field, and the rest of that field. Truncation cannot produce one."""
 _VALUE_BYTES = bytes(range(256)).translate(None, b'"\r\n')
 _BYTE_CLASSES = bytes(ord("\t") if byte in b"\t\r\n" else byte if byte == ord('"') else ord("x") for byte in range(256))
-_QUOTE_TRIGGERS = b",;#"
-"""Some writers of TSV quote a value for these, as Excel does for a comma and DuckDB for #."""
+_SPECIAL_BYTES = frozenset(b'"\t\r\n')
 _DOUBLED_QUOTE = re.compile(rb'""(?:(?<=[^,;|\t\r\n]"")|(?![,;|\t\r\n]))')
 """Not an empty value."""
 _OTHER_ESCAPE = re.compile(rb'\\[^\\"]')
@@ -82,7 +81,12 @@ def check_quoting(reader: CsvReader, dialect: Dialect) -> None:
     counts = Counter(doubled_quote=int(dialect.has_doubled_quotes))
     header = find_table(reader.head, dialect)[: dialect.header]
     has_quoted_header = any(grammar.is_quoted(field) for record in header for field in record.fields)
-    for rows in (piece for piece in reader.read_pieces() if b'"' in piece):
+    # The byte for which a writer of TSV quotes a value: DuckDB for #, Excel for a comma, and R for none.
+    triggers = {b"#"} | ({b","} if b"\r" in grammar.line_end else set()) | (set() if header else {b""})
+    for rows in reader.read_pieces():
+        if b'"' not in rows:
+            triggers = {trigger for trigger in triggers if not (rows and trigger in rows)}
+            continue
         if dialect.escape == "\\":
             _check_escapes(grammar, rows)
             continue
@@ -95,10 +99,15 @@ def check_quoting(reader: CsvReader, dialect: Dialect) -> None:
             classes = b"\t" + rows.translate(_BYTE_CLASSES)
             merged = _has_merged_rows(grammar, rows, column_count)
             counts += Counter(opening=b'\t"' in classes, inner=b'x"x' in classes, merged=merged)
-            if counts["opening"] and not (has_quoted_header or counts["doubled_quote"] or counts["needless"]):
-                counts["needless"] = any(map(_has_needless_quotes, _list_columns(grammar, rows, column_count)))
+            if not counts["opening"]:
+                triggers = {trigger for trigger in triggers if trigger not in rows}
+            elif not (has_quoted_header or counts["doubled_quote"]) and (triggers or not counts["optional"]):
+                values, bare_fields = _list_optionally_quoted_values(grammar, rows, column_count)
+                counts["optional"] += len(values)
+                triggers = {trigger for trigger in triggers if _explains_quotes(trigger, values, bare_fields)}
     if dialect.quote:
-        suggests_other = counts["inner"] or counts["merged"] or (counts["needless"] and not counts["doubled_quote"])
+        is_unexplained = counts["optional"] and not (triggers or counts["doubled_quote"])
+        suggests_other = counts["inner"] or counts["merged"] or is_unexplained
     else:
         suggests_other = not _has_literal_quotes(counts)
     if counts["opening"] and suggests_other:
@@ -122,22 +131,19 @@ def _count_escapes(grammar: Grammar, rows: bytes) -> Counter[str]:
     return counts
 
 
-def _list_columns(grammar: Grammar, rows: bytes, column_count: int) -> Iterable[Sequence[bytes]]:
-    return grammar.split_columns(rows, column_count) or zip_longest(
-        *map(grammar.split_fields, grammar.list_rows(rows)), fillvalue=b""
-    )
-
-
-def _has_needless_quotes(column: Sequence[bytes]) -> bool:
-    """Whether a column has unquoted words, and a quoted value that a writer would have no reason to quote."""
-    fields = set(column)
-    if not (quoted := {field for field in fields if field.startswith(b'"')}):
-        return False
-    if not any(is_word(field.decode(errors="replace")) for field in fields - quoted):
-        return False
-    triggers = set(_QUOTE_TRIGGERS).difference(b"".join(fields - quoted)).union(b'"\t\r\n')
+def _list_optionally_quoted_values(grammar: Grammar, rows: bytes, column_count: int) -> tuple[list[bytes], set[bytes]]:
+    """Returns the distinct quoted values that TSV could also hold without quotes, and the unquoted fields."""
+    groups = grammar.split_columns(rows, column_count) or map(grammar.split_fields, grammar.list_rows(rows))
+    fields = set(chain.from_iterable(groups))
+    quoted = {field for field in fields if field.startswith(b'"')}
     values = (field[1:-1] for field in quoted)
-    return any(triggers.isdisjoint(v) and v == v.strip() and is_word(v.decode(errors="replace")) for v in values)
+    return [value for value in values if value and _SPECIAL_BYTES.isdisjoint(value)], fields - quoted
+
+
+def _explains_quotes(trigger: bytes, values: Iterable[bytes], bare_fields: Iterable[bytes]) -> bool:
+    """Whether exactly the text values that contain trigger are quoted."""
+    has_bare_text = any(trigger in field and is_word(field.decode(errors="replace")) for field in bare_fields)
+    return not has_bare_text and all(trigger in value for value in values)
 
 
 def _check_escapes(grammar: Grammar, rows: bytes) -> None:
