@@ -13,6 +13,11 @@ Without its last entry, a table looked like one whose last commit was unfinished
 A mark beyond the log's end is damage only if a second listing of the log still lacks the entry, since a commit can fall between
 the two listings. If another program has since taken the version's name, the mark beside its entry shows that too.
 
+0.6.0 and earlier wrote no mark, but their version's directory with its manifest remains beyond the log's end. 0.6.0 creates
+`.VERSION.pending` before the link and removes it before the outcome, so with that file the commit is unfinished. Without it, a lost
+entry and a driver that was killed just after it moved the directory leave the same files (`publish_after_rename` in
+`interrupted_commits_0.6.0.tar.xz`). Both are refused, with both remedies. Only the job itself passes, so that it can finish its commit.
+
 ## Checkpoints
 
 | Option for a checksum | Outcome |

@@ -77,8 +77,8 @@ def test_commit_between_the_listings_of_log_and_marks_is_no_loss(path, monkeypat
     def commit_first(*arguments):
         monkeypatch.undo()
         job.commit()
-        return snapshot.find_last_marked_commit(*arguments)
+        return snapshot.find_later_commit(*arguments)
 
     job = TableJob("SELECT 3::BIGINT AS id", path, append=True)
-    monkeypatch.setattr(snapshot, "find_last_marked_commit", commit_first)
+    monkeypatch.setattr(snapshot, "find_later_commit", commit_first)
     assert snapshot.read_latest_snapshot(PosixStorage(path), str(path)).version == 3

@@ -12,15 +12,18 @@ import pyarrow.dataset
 import pytest
 
 from partita.client.verification import verify_path
-from partita.model.errors import StorageUnavailableError
+from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.storage.cleanup import clean_up_job
 from partita.storage.committer import publish_output
+from partita.storage.delta.identity import find_applied_write
+from partita.storage.delta.snapshot import read_latest_snapshot
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
 from tests.storage.test_stored_format import edit_records
 from tests.storage.write_interrupted_commits import APPEND, SCENARIOS
 from tests.support.delta import TableJob, read_with_deltalake
+from tests.support.inline import run_script
 from tests.support.intercepted_storage import fail_after, intercept_once
 from tests.support.jobs import commit_job, list_siblings, read_values, submit_overwrite
 
@@ -101,3 +104,30 @@ def test_conflict_is_a_failure_for_an_intent_without_an_inode_number(store, outp
     TableJob("SELECT 3 AS id", output_path, append=True).commit()
     assert (finish_commit(store).job_state, read_ids(name, output_path)) == ("failed", [1, 3])
     assert len(os.listdir(output_path / "_data")) == 2
+
+
+@pytest.mark.parametrize("name", ["table", "append"])
+@pytest.mark.parametrize("crash_point", ["outcome_before_link"])
+def test_lost_last_entry_is_detected(store, output_path):
+    entry_path = max(output_path.glob("_delta_log/*.json"))
+    entry_path.unlink()
+    with pytest.raises(PlanningError, match=f"{entry_path.name} is missing"):
+        TableJob("SELECT 3 AS id", output_path, append=True).commit()
+    with pytest.raises(PlanningError, match=f"{entry_path.name} is missing"):
+        run_script(f"COPY (FROM delta_scan('{output_path}')) TO '{output_path}-copy' (FORMAT parquet)")
+    shutil.rmtree(max(output_path.glob("_data/*")))
+    TableJob("SELECT 3 AS id", output_path, append=True).commit()
+    assert read_ids("append", output_path)[-1] == 3
+
+
+@pytest.mark.parametrize("name", ["append"])
+@pytest.mark.parametrize("crash_point", ["publish_after_rename", "version_before_link"])
+def test_unfinished_commit_is_no_applied_write(store, output_path):
+    """A repeated local run asks this before it finishes the commit."""
+    assert find_applied_write(store.storage, str(output_path), "job") is None
+
+
+@pytest.mark.parametrize("name", ["append"])
+@pytest.mark.parametrize("crash_point", ["version_before_link"])
+def test_pending_version_is_no_lost_entry(store, output_path):
+    assert read_latest_snapshot(store.storage, str(output_path)).version == 0

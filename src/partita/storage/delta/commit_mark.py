@@ -6,9 +6,11 @@ from contextlib import suppress
 
 from partita.storage.delta import log
 from partita.storage.interface import Storage, is_present, list_if_present
+from partita.storage.output_manifest import find_manifest_header
 from partita.storage.reserve import ignore_full_storage
 
 COMMIT_MARK_NAME = "_committed"
+_FIRST_MARKED_FORMAT = 5
 
 
 def mark_committed(table: Storage, directory: str, umask: int) -> None:
@@ -25,12 +27,32 @@ def has_commit_mark(storage: Storage, directory: str) -> bool:
     return False
 
 
-def find_last_marked_commit(storage: Storage, table_path: str, min_version: int) -> tuple[int, str] | None:
-    """Return the version, at least min_version, and its directory relative to the table."""
+def find_later_commit(
+    storage: Storage, table_path: str, min_version: int, ignored_job_id: str
+) -> tuple[int, str] | None:
+    """Return the last version, at least min_version, that may have been committed, and what to say if it has no entry.
+
+    0.6.0 and earlier wrote no mark, so each of their directories counts, unless its link is pending or it belongs to
+    ignored_job_id.
+    """
     with suppress(PermissionError, NotADirectoryError):
         names = list_if_present(storage, posixpath.join(table_path, log.DATA_DIRECTORY))
         for version, commit_id in reversed(log.parse_commit_directories(names, sys.maxsize)):
-            directory = log.get_commit_directory(version, commit_id)
-            if version >= min_version and has_commit_mark(storage, posixpath.join(table_path, directory)):
-                return version, directory
+            if version < min_version:
+                break
+            path = posixpath.join(table_path, directory := log.get_commit_directory(version, commit_id))
+            loss = f"{log.get_entry_path('', version)} is missing. Restore that file, or discard the version by"
+            if has_commit_mark(storage, path):
+                return version, f"version {version} was committed, but {loss} removing {directory}/{COMMIT_MARK_NAME}."
+            header = find_manifest_header(storage, path)
+            is_unmarked = header and header.format_version < _FIRST_MARKED_FORMAT and header.job_id != ignored_job_id
+            if (
+                header
+                and is_unmarked
+                and not is_present(storage, posixpath.join(table_path, log.get_pending_path(version)))
+            ):
+                return version, (
+                    f"job {header.job_id} of an earlier release wrote version {version}, but {loss} moving {directory} "
+                    "out of the table. If that job is unfinished, start its driver or repeat its local run instead."
+                )
     return None

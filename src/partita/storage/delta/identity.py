@@ -24,7 +24,8 @@ def format_write_id(spec: JobSpec) -> str:
 @translate_storage_errors()
 def find_applied_write(storage: Storage, table_path: str, job_id: str) -> AppliedWrite | None:
     """Raises UsageError if the table has files of the job, but no longer shows whether they were committed."""
-    if (snapshot := read_latest_snapshot(storage, table_path, includes_files=False)) is None:
+    # The job may have to finish its commit. If it runs again instead, its planner reports a lost entry.
+    if (snapshot := read_latest_snapshot(storage, table_path, includes_files=False, ignored_job_id=job_id)) is None:
         return None
     writes = _parse_transactions(snapshot)
     for version, (recorded_job_id, identity) in writes.items():

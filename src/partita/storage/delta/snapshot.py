@@ -15,7 +15,7 @@ from partita.model.errors import PlanningError
 from partita.model.table import DeletionVector, TableFile
 from partita.storage.delta import log
 from partita.storage.delta.actions import Json, LogFileContent, check_schema, decode_checkpoint, decode_entry
-from partita.storage.delta.commit_mark import COMMIT_MARK_NAME, find_last_marked_commit
+from partita.storage.delta.commit_mark import find_later_commit
 from partita.storage.interface import Storage, read_if_present, translate_storage_errors
 from partita.storage.publisher import poll_until_cache_expires
 
@@ -57,17 +57,19 @@ class TableSnapshot:
 
 
 @translate_storage_errors()
-def read_latest_snapshot(storage: Storage, table_path: str, *, includes_files: bool = True) -> TableSnapshot | None:
+def read_latest_snapshot(
+    storage: Storage, table_path: str, *, includes_files: bool = True, ignored_job_id: str = ""
+) -> TableSnapshot | None:
     """Return None if there is no table at the absolute table_path."""
     try:
-        versions = list_checked_versions(storage, table_path)
+        versions = list_checked_versions(storage, table_path, ignored_job_id)
         return read_snapshot(storage, table_path, versions[-1], includes_files=includes_files) if versions else None
     except PermissionError as error:
         path = posixpath.normpath(storage.resolve_path(table_path))
         raise PlanningError(f"cannot read the table {path}: {error.strerror}") from error
 
 
-def list_checked_versions(storage: Storage, table_path: str) -> list[int]:
+def list_checked_versions(storage: Storage, table_path: str, ignored_job_id: str = "") -> list[int]:
     """Like log.list_versions, but raises DamagedLogError if the log has lost its last entries."""
     versions = log.list_versions(storage, table_path)
 
@@ -76,13 +78,11 @@ def list_checked_versions(storage: Storage, table_path: str) -> list[int]:
         versions = log.list_versions(storage, table_path)
         return version <= max(versions, default=-1)
 
-    if commit := find_last_marked_commit(storage, table_path, max(versions, default=-1) + 1):
-        version, directory = commit
+    if commit := find_later_commit(storage, table_path, max(versions, default=-1) + 1, ignored_job_id):
+        version, problem = commit
         if not poll_until_cache_expires(storage, lambda: has_version(version)):  # The commit may be new.
             raise DamagedLogError(
-                f"the log of {posixpath.normpath(storage.resolve_path(table_path))} is damaged: version {version} was "
-                f"committed, but {log.get_entry_path('', version)} is missing. Restore that file, or discard the "
-                f"version by removing {directory}/{COMMIT_MARK_NAME}."
+                f"the log of {posixpath.normpath(storage.resolve_path(table_path))} is damaged: {problem}"
             )
     return versions
 
