@@ -13,7 +13,7 @@ Two inputs gave DuckDB's wrong rows with exit code 0. Each had an expected-failu
 | Append the excluded files to the plan as a source that no stage scans | Chosen. Its field usage has only the keys. The snapshot tasks, the file catalog and the commit's wait for all task sets apply unchanged. |
 
 The schema of the call decides whether a key is stored. A check of the other keys would open every excluded file of every hive data set. So a file
-that stores a column which the schema lacks is compared only if the job reads it. Files that a key which is not stored excludes are never opened.
+that stores a column which the schema lacks is compared only if the job reads it, which CSV had missed. Files that a key which is not stored excludes are never opened.
 
 One of 1,000 Parquet partitions (5 million rows), local run with 4 slots on a shared machine, alternating: 1.0, 1.2 and 1.1 s at 707dfd4, which compares
 nothing, and 1.7, 1.8 and 1.7 s now. The catalog's gain on a cluster was not measured.
@@ -28,7 +28,9 @@ One `NaN` makes `url` a `JSON` column. A copy declared that type, and the next j
 | Fail a file if a string of such a field would be written | Chosen. Retyping one column as text shows whether a result loses a `JSON` type, and the snapshot looks for a string in that column. |
 | Fail for the values of maps too | Would refuse `SELECT *` over sparse metadata. The copy succeeds instead, and a query that uses the values of a Parquet `MAP(VARCHAR, JSON)` as text is refused. |
 
-A copied `JSON` column of whole objects cannot be told from a declared one, so `value.key` returns JSON there, as in DuckDB.
+A copied `JSON` column of whole objects cannot be told from a declared one, so `lower(value.key)` returned `"a.org"` with its quotes.
+That use is now refused for all Parquet. The column is retyped as a map of `JSON` and as a map of text, and a conversion that only the first
+has is one of a member. `->` and `json_extract` ask for JSON and stay as in DuckDB.
 
 Counting only the `JSON` outside the maps of a result missed `MAP {'link': url}`. Each detected column costs one more bind: a copy of 401 columns,
 200 of them empty lists, took 2.6 s against 1.4 s at 707dfd4, in one run each.

@@ -136,6 +136,35 @@ def test_copied_sparse_object_is_not_used_as_text():
     assert run_query(query.format("(metadata.kind ->> '$')")) == [(300,)]
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT lower(mixed.kind) AS kind FROM t",
+        "SELECT id FROM t WHERE mixed['kind']::VARCHAR = 'spam'",
+        "SELECT id FROM (SELECT id, mixed.kind AS kind FROM t) WHERE kind LIKE 'spam%'",
+        "SELECT lower(mixed.kind.name) AS kind, mixed, mixed ->> 'kind' AS text FROM t",
+    ],
+)
+def test_member_of_a_copied_object_is_not_used_as_text(query):
+    run_script(f"COPY (SELECT id, mixed FROM {PAGES}) TO 'copy' (FORMAT parquet)")
+    with pytest.raises(PlanningError, match=r'column "mixed" .* would keep its quotes'):
+        run_query(f"WITH t AS (FROM 'copy/*.parquet') {query}")
+
+
+@pytest.mark.parametrize(
+    "select_list",
+    [
+        "mixed.kind ->> '$' AS a, mixed ->> 'kind' AS b, mixed::VARCHAR AS c",
+        "mixed.length::INTEGER AS a, mixed.a.b::INTEGER AS b, mixed::VARCHAR AS c",
+        "mixed.kind AS a, (mixed -> 'kind')::VARCHAR AS b, json_extract(mixed, '$.kind')::VARCHAR AS c",
+    ],
+)
+def test_other_use_of_a_copied_object_is_as_in_duckdb(select_list):
+    run_script(f"COPY (SELECT id, mixed FROM {PAGES}) TO 'copy' (FORMAT parquet)")
+    query = f"SELECT {select_list} FROM 'copy/*.parquet' WHERE id = 1"
+    assert run_query(query) == duckdb.sql(query).fetchall()
+
+
 def test_stated_json_type_is_written():
     assert run_query("FROM read_json('0.json', columns = {id: 'INTEGER', url: 'JSON'}) WHERE id = 1") == [(1, '"u1"')]
 

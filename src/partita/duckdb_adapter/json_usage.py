@@ -26,6 +26,10 @@ _MAP_MESSAGE = (
     'column "{}" has map values of the type JSON, which the query uses as text, so a string would keep its quotes. '
     "Extract the text with ->> '$'."
 )
+_MEMBER_MESSAGE = (
+    'column "{}" has the type JSON, and the query uses a member as text, so a string would keep its quotes. '
+    "Extract the text with ->> 'key', or the JSON with -> 'key'."
+)
 
 _ORDERING_ARGUMENT_INDEXES = (
     dict.fromkeys(("max", "median", "min", "quantile_disc"), slice(0, 1))
@@ -57,6 +61,7 @@ def add_json_usage(
     counts as text. Otherwise the queries are those of script.outputs, and only their partition keys do. A use of a
     table's column counts as one of its origins.
     """
+    sources = _refuse_text_members(sources, queries, script, binder, origins)
     # A copy keeps the MAP(VARCHAR, JSON) of a sparse object, so that type counts as detected in Parquet too.
     text_types = {
         (table_name, column): text_type
@@ -75,13 +80,12 @@ def add_json_usage(
     with suppress(PlanningError):  # DuckDB cannot serialize every query of a variable.
         key_names = [None] if has_text_result else [output.options.partition_by for output in script.outputs]
         text_queries = [_format_text_query(*item, binder) for item in zip(queries, key_names, strict=True)]
-        batch_names = {fold_case(function.name) for function in script.functions if function.kind == "batch"}
         bind_plans = cache(partial(_bind_plans, text_queries, binder, text_types))
 
         def find_columns(predicate: _Predicate) -> set[_TableColumn]:
             return _find_columns(columns, lambda retyped_columns: _count_nodes(bind_plans(retyped_columns), predicate))
 
-        text_columns = find_columns(partial(_is_conversion, batch_names))
+        text_columns = find_columns(partial(_is_conversion, _list_batch_names(script)))
         ordered_columns = find_columns(_orders_json)
         find_indexed_columns = cache(partial(find_columns, _is_extraction))
         extracted_columns = text_columns and text_columns & find_indexed_columns()
@@ -117,6 +121,41 @@ def add_json_usage(
         return replace(source, field_usage=usage)
 
     return tuple(starmap(add_usage, sources.items()))
+
+
+def _refuse_text_members(
+    sources: Mapping[str, Source], queries: Sequence[str], script: Script, binder: Binder, origins: JsonOrigins
+) -> Mapping[str, Source]:
+    """Refuses value.key as text if Parquet declares the JSON, as does a copy of objects that were detected as JSON."""
+    text_types = {
+        (table_name, column): _replace_json(column.type, is_map_value=False)
+        for table_name, source in sources.items()
+        for column in source.columns
+        if "JSON" in column.type and not source.is_text and (table_name, column.name) not in origins
+    }
+    text_types = {item: sql_type for item, sql_type in text_types.items() if sql_type != item[1].type}
+    is_conversion, matches = partial(_is_conversion, _list_batch_names(script)), set[_TableColumn]()
+
+    def count_conversions(text_columns: frozenset[_TableColumn]) -> _NodeCounts:
+        """As a map, a column has members of the type JSON, or for text_columns VARCHAR."""
+        member_types = dict.fromkeys(matches, "JSON") | dict.fromkeys(text_columns, "VARCHAR")
+        types = {item: _JSON_NAME.sub(f"MAP(VARCHAR, {name})", item[1].type) for item, name in member_types.items()}
+        return _count_nodes(_bind_plans(queries, binder, types, frozenset(types)), is_conversion)
+
+    with suppress(PlanningError):  # If the query does not bind over maps, every indexed column counts.
+        bind_plans = cache(partial(_bind_plans, queries, binder, text_types))
+        if text_types and _count_nodes(bind_plans(frozenset()), is_conversion):
+            matches = _find_columns(text_types, lambda columns: _count_nodes(bind_plans(columns), _is_extraction))
+            matches = _find_columns(matches, count_conversions)
+    sources = dict(sources)
+    for table_name, column in sorted(matches, key=lambda item: item[1].name):
+        field = RefusedField((fold_case(column.name),), _MEMBER_MESSAGE.format(column.name))
+        sources[table_name] = replace(sources[table_name], refused_fields=(*sources[table_name].refused_fields, field))
+    return sources
+
+
+def _list_batch_names(script: Script) -> set[str]:
+    return {fold_case(function.name) for function in script.functions if function.kind == "batch"}
 
 
 def find_json_origins(
