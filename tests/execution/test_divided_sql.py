@@ -95,6 +95,20 @@ def test_divided_sql_matches_duckdb(query, pages_path, tmp_path):
     assert sort.called
 
 
+@pytest.mark.parametrize("call", ["lag(page)", "arg_max(page, id)", "any_value(page)"])
+def test_nested_negative_zero_keeps_its_stored_sign(call, tmp_path):
+    """DuckDB's arg_max and any_value return 0.0 instead, because they store a nested value as a sort key."""
+    page = "{'score': '-0.0'::FLOAT, 'text': repeat(md5(range::VARCHAR), 200)}"
+    run_in_duckdb(f"COPY (SELECT range AS id, 'hot' AS url, {page} AS page FROM range(3000)) TO '{tmp_path}/0.parquet'")
+    script = (
+        f"COPY (SELECT {call} {NEARBY} AS page FROM '{tmp_path}/0.parquet') TO '{tmp_path}/output' (FORMAT parquet)"
+    )
+    with shrink_buffers(16), mock.patch.object(stage_query, "run_divided_step", wraps=run_divided_step) as step:
+        run_script(script, JobSettings(task_size_bytes=1))
+    assert step.called
+    assert {str(page["score"]) for page in pq.read_table(tmp_path / "output")["page"].to_pylist() if page} == {"-0.0"}
+
+
 @pytest.mark.parametrize(
     "value", ["repeat(md5((id // 2)::VARCHAR), 250)", "list_transform(range(1000), lambda i: i + id // 2)"]
 )
