@@ -69,6 +69,15 @@ def test_later_file_is_checked(file_format, first_name):
         run_query("SELECT getvariable('keys')", f"SET VARIABLE keys = (SELECT list(k) FROM ({query}));")
 
 
+def test_csv_column_that_the_schema_lacks_is_not_replaced_by_the_key():
+    write_partition("csv", "a", "'a'", "other")
+    Path("k=b").mkdir()
+    Path("k=b/0.csv").write_text("id,other,k\n2,b,c\n")
+    check_bad_file("SELECT k FROM 'k=*/*.csv'", r'k=b/0\.csv.*column "k" holds .c.')
+    Path("k=b/0.csv").write_text("id,k,other\n2,b,c\n")
+    assert sorted(run_query("SELECT k FROM 'k=*/*.csv'")) == [("a",), ("b",)]
+
+
 @pytest.mark.parametrize(("key_value", "stored_sql"), [("1.6", "2"), ("2026-01-01 08%3A00", "DATE '2026-01-01'")])
 def test_key_is_not_rounded_to_the_stored_type(key_value, stored_sql):
     write_partition("parquet", key_value, stored_sql)

@@ -2,7 +2,7 @@
 
 import re
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
@@ -57,6 +57,7 @@ class CsvChecker(DriftChecker):
         dialect = replace(self._dialect, compression="uncompressed") if decompressed_path else self._dialect
         reader = CsvReader(readable_path, dialect)
         self._check_head(reader.head)
+        self._check_unplanned_keys(path, readable_path, reader.head, dialect)
         checks_quoting = self._checks_quoting and may_have_other_quoting(readable_path, dialect)
         if checks_quoting:
             check_quoting(reader, dialect)
@@ -87,9 +88,17 @@ class CsvChecker(DriftChecker):
     def check_client_file(self, path: str) -> None:
         self.check_file(path)
 
-    def _format_text_call(self, path: str, dialect: Dialect) -> str:
+    def _check_unplanned_keys(self, path: str, readable_path: str, head: Head, dialect: Dialect) -> None:
+        """Compares the used hive keys that this file stores, and that the schema lacks."""
+        keys = set(map(fold_case, self._list_used_keys(path)))
+        if names := [name for name in find_layout(head, dialect).unknown_names if fold_case(name) in keys]:
+            dialect = replace(dialect, header_names=(*dialect.header_names, *names))
+            self._check_hive_keys(path, self._format_text_call(readable_path, dialect, names))
+
+    def _format_text_call(self, path: str, dialect: Dialect, extra_names: Sequence[str] = ()) -> str:
+        columns = [*self._text_columns, *(Column(name, "VARCHAR") for name in extra_names)]
         options = self._pinned.select_texts("nullstr", "allow_quoted_nulls") | format_dialect_options(dialect)
-        options |= {"columns": format_type_struct(self._text_columns), "hive_partitioning": "false"}
+        options |= {"columns": format_type_struct(columns), "hive_partitioning": "false"}
         return format_piece_call(options, [path])
 
     def _check_head(self, head: Head) -> None:
