@@ -1,6 +1,6 @@
 # A task committed the rows of an input that was being overwritten
 
-**Status: fixed, unless the file is also removed or replaced before the commit, or the driver may not look it up.**
+**Status: fixed.**
 
 **Symptom.** On MooseFS, another machine overwrote half of a CSV file without truncating it, as `rsync --inplace` and `dd conv=notrunc` do,
 just before its task ran. 4 of 6 jobs committed 500 old and 500 new rows, and 3 of 5 in release 0.6.0.
@@ -14,11 +14,16 @@ A truncation, a new size, a rename and a removal show at once.
 | Option | Outcome |
 |---|---|
 | Each task that reads text waits 1.5 s before its check | Built (89aeaf95), and removed. **Wrong guess: that the slot's next task would hide the wait.** Only one slot in eight has the memory for that. A scan of 100 CSV files in 16 tasks on 4 slots took 10.3, 9.8 and 13.5 s instead of 7.0, 3.5 and 7.7 s, on a loaded machine. |
-| The commit waits once, beside its staging, and reads the versions of the text files again | Chosen: 0 of 6 jobs commit. It costs up to 1.5 s for each job, and a lookup of each file in the driver. A file that is written in place after its last read now fails the job too, because a later write hides the time of an earlier one. `resume` reads it again. |
-| The same for Parquet | Chosen as well, because a wrong row outweighs the cost, which was not timed. It adds the wait to every job on MooseFS, and 600,000 lookups to the commit of the main job. Each open already compares the footer's hash, so only an overwrite with the same sizes and statistics, or one that has not reached the footer and still decodes, had escaped. |
-| A last set of snapshot tasks, as for the files that a table keeps | Not built. It would cover Parquet without work in the driver, for 1.5 s and one more lookup of each file. |
+| The commit waits once, beside its staging, and reads the versions of the text files again | Built, and removed: 0 of 6 jobs commit, but it had to accept a file that was removed or replaced, or that the driver may not look up. It costs up to 1.5 s for each job, and a lookup of each file in the driver. A file that is written in place after its last read now fails the job too, because a later write hides the time of an earlier one. `resume` reads it again. |
+| The same for Parquet | Built as well, because a wrong row outweighs the cost, which was not timed. It adds the wait to every job on MooseFS, and 600,000 lookups to the commit of the main job. Each open already compares the footer's hash, so only an overwrite with the same sizes and statistics, or one that has not reached the footer and still decodes, had escaped. |
+| A last set of snapshot tasks, as for the files that a table keeps | Not built. It looks up every file on the critical path, and fails a job whose early inputs were removed hours after their read. |
+| The supervisor holds the result for 1.5 s, checks and commits, while the executor runs the next task | Not built. Every stage that reads a source would end 1.5 s later, and short tasks would be limited by the depth of the queue. |
+| The same through the open descriptor, which would survive a removal | Not built. Nothing documents that the master applies a late report to an unlinked inode. |
+| **The manifest commits at once, and lists the files that were read in the last 1.5 s** | Chosen. The task's own check proves all earlier reads. The executor's next task of the stage runs the pending check, and a set of check tasks runs those of the last wave. The scheduler delays that set, so no slot sleeps, and later stages do not wait for it. Only the last stage's delay is on the critical path, and the driver looks up nothing. A file that is removed or replaced before its check cannot be proved, and fails the job by name. |
+
+A retained run is published only after the check set, because a job that reuses it reads no file and so would check none.
 
 No wait covers a writer's mount that is paused or killed within that second. That breaks a
 [requirement](../../docs/operations/file-systems.md) of the file system.
 
-**Test.** `tests/moosefs/test_overwritten_inputs.py`.
+**Test.** `tests/moosefs/test_overwritten_inputs.py` and `tests/sources/test_late_writes.py`.

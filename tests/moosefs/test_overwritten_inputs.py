@@ -11,16 +11,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.client.request import JobRequest
+from partita.execution import runner
+from partita.execution.scan.late_writes import run_checks
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
-from partita.sources import late_writes
 from tests.support.cluster import TIMEOUT_SECONDS, wait_until
 from tests.support.in_process_cluster import InProcessCluster
 from tests.support.input_versions import read_version
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tools.moosefs import get_skip_reason, run_local_moosefs
-
-REMOVAL_ISSUE = mark_known_issue("a file that is removed before the commit has no version to compare")
 
 
 def encode_file(extension: str, value: int) -> bytes:
@@ -32,10 +30,10 @@ def encode_file(extension: str, value: int) -> bytes:
 
 
 @pytest.mark.parametrize(
-    ("extension", "is_removed"),
-    [("csv", False), ("jsonl", False), ("parquet", False), pytest.param("csv", True, marks=REMOVAL_ISSUE)],
+    ("extension", "later_change"),
+    [("csv", None), ("jsonl", None), ("parquet", None), ("csv", "removal"), ("parquet", "replacement")],
 )
-def test_job_fails_on_an_overwrite_whose_time_is_reported_after_the_read(tmp_path, extension, is_removed):
+def test_job_fails_on_an_overwrite_whose_time_is_reported_after_the_read(tmp_path, extension, later_change):
     if reason := get_skip_reason():
         pytest.skip(reason)
     cluster = InProcessCluster(tmp_path / "storage")
@@ -53,19 +51,30 @@ def test_job_fails_on_an_overwrite_whose_time_is_reported_after_the_read(tmp_pat
                 break
             service.send_signal("mount0", signal.SIGCONT)
 
-        def report_write(_seconds: float) -> None:
+        def report_write() -> None:
             service.send_signal("mount0", signal.SIGCONT)
             wait_until(lambda: read_version(str(path)) != version, "the writer's mount has reported the write")
-            if is_removed:
+            if later_change == "removal":
                 path.unlink()
+            elif later_change == "replacement":
+                (new_path := path.with_suffix(".new")).write_bytes(encode_file(extension, 2))
+                new_path.rename(path)
 
+        def run_delayed_checks(*arguments) -> None:
+            """The cluster's clock is virtual, so the delay of a check passes here."""
+            if checker.call_count == 1:
+                report_write()
+            run_checks(*arguments)
+
+        message = "is unusable: .*missing" if later_change == "removal" else "changed after the job started"
         with (
-            mock.patch.object(late_writes, "time", mock.Mock(time, monotonic=time.monotonic, sleep=report_write)),
-            expect_known_issue(),
-            pytest.raises(PermanentTaskError, match="changed after the job started"),
+            mock.patch.object(runner, "run_checks", side_effect=run_delayed_checks) as checker,
+            pytest.raises(PermanentTaskError, match=f"{path.name} {message}"),
         ):
             cluster.run_job(job)
         assert not Path(job.spec.output_path).exists()
+        if later_change == "removal":
+            path.write_bytes(encode_file(extension, 2))
         job.resume()
         cluster.run_job(job)
         assert pq.read_table(job.spec.output_path).to_pylist() == [{"value": 2}]

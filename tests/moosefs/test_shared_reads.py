@@ -45,7 +45,9 @@ def test_three_jobs_share_their_reads_while_a_fourth_fails(
     (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     reports, read_ratio = run_concurrent_jobs(cluster, tmp_path)
-    stages = [stage for report in reports for stage in report["stages"] if stage["name"] == "stage0"]
+    # A job that fails before the check of its last reads retains no run, so one of the others then scans again.
+    is_retained = all(stage["state"] == "complete" for stage in reports[0]["stages"] if stage["name"] == "stage0-check")
+    stages = [stage for report in reports[not is_retained :] for stage in report["stages"] if stage["name"] == "stage0"]
     assert sum(stage["input_row_count"] > 0 for stage in stages) == 1
     # The ratio is about 1.35. It is 1.7 if tasks ignore which worker holds their input, and 3.1 without a cache.
     assert 1 < read_ratio < 1.6

@@ -1,7 +1,6 @@
 """Executes the scheduler's storage commands. The driver's threads and the simulator both run this code."""
 
 import operator
-import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -25,7 +24,6 @@ from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, encode_decision
 from partita.sources.defects import check_bad_file_unchanged, is_defect_current
-from partita.sources.late_writes import check_late_writes
 from partita.storage.cleanup import clean_up_job, empty_trash, list_discarded_paths, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.commit_tickets import revoke_tickets
@@ -178,7 +176,7 @@ def _find_skipped_files(store: JobStore, plan: Plan, saved_work: SavedWork) -> d
 
 
 def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageEvent:
-    started_at, history = time.monotonic(), store.read_history(command.history)
+    history = store.read_history(command.history)
     if history == command.history:
         if command.plan.state_policy == "purge":
             input_paths = (file.path for files in command.snapshots for file in files)
@@ -192,7 +190,6 @@ def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageE
             intent, _ = store.storage.run_parallel(operator.call, steps, min_items_per_thread=1)
         except LostOutputFilesError as error:
             return events.FilesChecked(command, error.paths)
-        check_late_writes(command.plan, command.snapshots, started_at)
         history = store.commit_decision(history, intent)
     return events.HistoryRead(command, publish_output(store, command.spec, history))
 

@@ -53,6 +53,8 @@ class TaskContext:
     """Called once only the writes, checks and commit of the result remain."""
     last_read_path: str | None = field(default=None, init=False)
     """The Parquet file that was decoded last, and so is the first suspect after an error."""
+    read_times: dict[str, float] = field(default_factory=dict, init=False)
+    """The value of time.monotonic after the latest read of each Parquet input file, by path."""
     allocated_paths: list[str] = field(default_factory=list, init=False)
     """Every result of allocate_file_path, so that the files of a failed attempt can be removed."""
     hot_key_values: dict[int, str] = field(default_factory=dict, init=False)

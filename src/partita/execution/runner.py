@@ -21,6 +21,7 @@ from partita.execution.fetch_reuse import add_superseded_result, find_written_po
 from partita.execution.nominal_memory import run_with_nominal_memory
 from partita.execution.outputs import close_ledger, get_written_exchange, write_stage_output
 from partita.execution.pipeline import Batches, open_pipeline
+from partita.execution.scan.late_writes import list_pending_checks, run_checks
 from partita.execution.scan.snapshot import verify_unchanged
 from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.sparse_fetch import remove_unread_files
@@ -33,9 +34,11 @@ from partita.files.parallel import run_parallel
 from partita.model.errors import IntegrityError, PermanentTaskError, TaskMemoryError
 from partita.model.plan import FetchInput, KeyRange, Plan, ScanInput, TableUpdate
 from partita.model.task import (
+    CheckTask,
     CompactionTask,
     CopyTask,
     MergeTask,
+    PendingCheck,
     QueryTask,
     SnapshotTask,
     Task,
@@ -98,6 +101,9 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
         case CompactionTask():
             files = compact_files(task.output_files, context)
             return TaskResult(output_files=files, replaced_files_hash=hash_checksums(task.output_files))
+        case CheckTask():
+            run_checks(task.checks, plan, context)
+            return TaskResult()
         case CopyTask():
             return TaskResult(group_files=tuple(copy_blocks(task, context)))
     raise AssertionError(f"the worker handles a {type(task).__name__} itself")
@@ -114,8 +120,8 @@ def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskRe
         started_at = time.monotonic()
         result = write_stage_output(_read_result(query, context), pipeline.stage.output, pipeline)
         result = close_ledger(result, pipeline, time.monotonic() - started_at - query.seconds)
-        _verify_input_files(task, plan, context, pipeline.input_readers)
-    result = replace(result, input_row_counts=query.count_input_rows())
+        pending_checks = _verify_input_files(task, plan, context, pipeline.input_readers)
+    result = replace(result, input_row_counts=query.count_input_rows(), pending_checks=pending_checks)
     if query.remainder is not None:
         prefix = KeyRange(task.key_range.start, query.remainder.key_range.start)
         files = tuple(file if file.is_shard else replace(file, key_range=prefix) for file in result.output_files)
@@ -143,18 +149,21 @@ def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskRe
     return TaskResult(exchange_file=written.exchange_file)
 
 
-def _verify_input_files(task: QueryTask, plan: Plan, context: TaskContext, readers: Mapping[str, FileReader]) -> None:
+def _verify_input_files(
+    task: QueryTask, plan: Plan, context: TaskContext, readers: Mapping[str, FileReader]
+) -> tuple[PendingCheck, ...]:
     """An open file checks its own version. The others, and those that have changed, are looked up by path."""
     stage_inputs = plan.stages[task.stage_index].inputs
     sources = [plan.sources[each.source_index] for each in stage_inputs if isinstance(each, ScanInput | FetchInput)]
     if any(source.is_replaced_table for source in sources):  # Its files never change.
-        return
-    paths = list(readers)
+        return ()
+    files = [split.file for splits in task.file_splits.values() for split in splits]
+    pending_checks, paths = list_pending_checks(files, context), list(readers)
     unchanged_paths = set(
         itertools.compress(paths, run_parallel(lambda path: readers[path].is_unchanged(), paths, str))
     )
-    files = [split.file for splits in task.file_splits.values() for split in splits]
     entry_count = max((source.max_directory_entry_count for source in plan.sources), default=0)
     verify_unchanged(
         [(file.path, file.version) for file in files if file.path not in unchanged_paths], context, entry_count
     )
+    return pending_checks

@@ -92,9 +92,6 @@ class ObjectStore(Protocol):
     def may_miss_write(self, path: str, version: ObjectVersion) -> bool:
         """Whether the store may serve the bytes of a write in place for a second while it still reports version."""
 
-    def is_same_file(self, first: ObjectVersion, second: ObjectVersion) -> bool:
-        """Whether two versions of one path can differ only by a change in place."""
-
     def check_entry(self, path: str, entry_id: int, watermark_ns: int, actual: ObjectVersion) -> None:
         """Raises VersionMismatchError unless actual is of the file with entry_id, and not newer than watermark_ns.
 

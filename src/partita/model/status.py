@@ -58,7 +58,7 @@ class StageStatus(Record, frozen=True):
 
     name: str
     """For example snapshot0, stage1 or stage2-merge0-1."""
-    kind: Literal["snapshot", "merge", "query", "compaction", "retained"]
+    kind: Literal["snapshot", "merge", "query", "compaction", "retained", "check"]
     description: str
     input_names: tuple[str, ...]
     state: Literal["waiting", "running", "complete"]

@@ -247,6 +247,22 @@ class CopyTask(Record, frozen=True, tag="copy"):
     exchange_files: tuple[ExchangeFile, ...]
 
 
+class PendingCheck(Record, frozen=True, array_like=True):
+    """The input files that an attempt read so shortly before its own check that their store may have hidden a write."""
+
+    attempt_id: str
+    delay_seconds: float
+    """The reads are proved if the files still have these versions this long after the attempt."""
+    versions: tuple[tuple[str, ObjectVersion], ...]
+    """Each with its path."""
+
+
+class CheckTask(Record, frozen=True, tag="check"):
+    """Runs checks whose delay has passed."""
+
+    checks: tuple[PendingCheck, ...]
+
+
 class GroupTask(Record, frozen=True, tag="group"):
     """One task whose subtasks run on the slots of one worker, and pass their rows through its local disk."""
 
@@ -272,7 +288,17 @@ class GroupCleanup(Record, frozen=True, tag="group_cleanup"):
     paths: tuple[str, ...]
 
 
-Task = SnapshotTask | QueryTask | MergeTask | CompactionTask | CopyTask | GroupTask | GroupCommit | GroupCleanup
+Task = (
+    SnapshotTask
+    | QueryTask
+    | MergeTask
+    | CompactionTask
+    | CopyTask
+    | CheckTask
+    | GroupTask
+    | GroupCommit
+    | GroupCleanup
+)
 
 
 class KeyHistogram(Record, frozen=True):
@@ -353,6 +379,10 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     """If set, all other fields describe only the prefix: the task's keys below these."""
     group_files: tuple[ExchangeFile, ...] = ()
     """What a group or a CopyTask wrote, in place of exchange_file."""
+    pending_checks: tuple[PendingCheck, ...] = ()
+    """The job cannot commit before they have passed."""
+    passed_check_ids: tuple[str, ...] = ()
+    """The attempt ids of the pending checks of the same set that this attempt has run."""
 
     @property
     def first_exchange_files(self) -> tuple[ExchangeFile, ...]:

@@ -25,6 +25,8 @@ class RetentionManager:
 
     def advance(self) -> None:
         for stage in self._graph.retained_stages.values():
+            if (check_set := stage.scan_set.check_set) and not check_set.is_complete:
+                continue  # Another job would reuse the rows without reading the files.
             if stage.selection is not None and stage.final_set.result not in (None, stage.published_result):
                 stage.published_result = stage.final_set.get_result()
                 results = stage.scan_set.get_result(), stage.published_result

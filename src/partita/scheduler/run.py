@@ -383,6 +383,7 @@ class JobRun:
                 self.requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
             if task_set.kind == "snapshot":
                 self._save_catalog(task_set)
+        graph.start_due_checks(self._context.now)
         if graph.needs_refresh:
             graph.refresh()
         self.planner.plan_resolved_sets()

@@ -17,6 +17,7 @@ import msgspec
 from partita.execution.context import TaskContext
 from partita.execution.exchange.group_result import combine_results
 from partita.execution.runner import execute_task
+from partita.execution.scan.late_writes import CheckBacklog
 from partita.model import errors
 from partita.model.assignment import AttemptFailure, FailureKind
 from partita.model.identifiers import fold_case
@@ -63,6 +64,7 @@ class AttemptRunner:
         self._report_input_consumed = report_input_consumed
         self._spill_directory = spill_directory
         self._context: TaskContext | None = None
+        self._check_backlog = CheckBacklog()
 
     def get_progress(self) -> float | None:
         """May be called from another thread. Returns None between tasks."""
@@ -117,6 +119,8 @@ class AttemptRunner:
                     if origin := describe_value_origin(str(error), plan, store.read_listings, memory_bytes):
                         raise errors.PermanentTaskError(f"{error}{origin}") from error
             raise
+        scope = attempt.submission_id, parse_set_name(attempt.task_id)
+        result = self._check_backlog.run_due_checks(scope, result, plan, context)
         if isinstance(assignment.task, QueryTask):
             pin_package_versions(store, plan.list_functions(assignment.task.stage_index))
             append_hot_key_values(store, parse_set_name(attempt.task_id), context.hot_key_values)

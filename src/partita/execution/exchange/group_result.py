@@ -50,6 +50,8 @@ def combine_results(task: GroupCommit, plan: Plan) -> TaskResult:
         file_row_checksums=dict(file_row_checksums),
         step_metrics=_add_step_metrics(task.loads, stage.steps),
         hot_key_rows=hot_key_rows or None,
+        pending_checks=tuple(check for scan in task.loads for check in scan.pending_checks),
+        passed_check_ids=tuple(item for subtask in (*task.loads, *task.merges) for item in subtask.passed_check_ids),
     )
 
 

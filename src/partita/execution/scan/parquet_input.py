@@ -1,6 +1,7 @@
 """An open Parquet input file, whose bytes come from the read-ahead, the read cache or storage."""
 
 import copy
+import time
 from collections.abc import Sequence
 from contextlib import ExitStack
 
@@ -76,14 +77,15 @@ class ParquetInput(ParquetFile):
     def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         if self._cached_file is None:
             return self._read_uncached_pages(start, end, pages)
-        if not self._context.counts_cache_hits:
-            return self._cached_file.read_pages(start, end, pages, self._read_uncached_pages)
-        self._count_bytes(len(pages))
-        return self._cached_file.read_pages(start, end, pages, self._read_with_retries)
+        counts_hits = self._context.counts_cache_hits
+        read_storage = self._read_with_retries if counts_hits else self._read_uncached_pages
+        content = self._cached_file.read_pages(start, end, pages, read_storage)
+        self._record_read(len(pages) * counts_hits)
+        return content
 
     def _read_uncached_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         content = self._read_with_retries(start, end, pages)
-        self._count_bytes(len(pages if self._is_remote else content))  # Direct I/O transfers whole pages.
+        self._record_read(len(pages if self._is_remote else content))  # Direct I/O transfers whole pages.
         return content
 
     def read_stored_range(self, start: int, end: int) -> pa.Buffer:
@@ -106,9 +108,10 @@ class ParquetInput(ParquetFile):
     def _open_file(self, stack: ExitStack) -> tuple[FileReader, ParquetFooter]:
         self._context.counters.files_opened += 1
         reader, footer = stack.enter_context(open_unchanged(self.split.file, self._context))
-        self._count_bytes(len(footer.content))
+        self._record_read(len(footer.content))
         reader.disable_read_ahead()
         return reader, footer
 
-    def _count_bytes(self, byte_count: int) -> None:
+    def _record_read(self, byte_count: int) -> None:
+        self._context.read_times[self.split.file.path] = time.monotonic()
         self._context.counters.input_bytes += byte_count

@@ -10,7 +10,7 @@ from partita.files.posix.directories import list_directories
 from partita.files.posix.file_systems import is_fuse_directory, is_on_network_mount
 from partita.files.posix.metadata import read_metadata
 from partita.files.posix.revalidation import revalidate_descriptor
-from partita.files.posix.versions import build_version, describe_difference, describe_entry_difference, parse_entry_id
+from partita.files.posix.versions import build_version, describe_difference, describe_entry_difference
 from partita.model.object_version import ObjectVersion
 
 
@@ -64,9 +64,6 @@ class PosixStore:
     def may_miss_write(self, path: str, version: ObjectVersion) -> bool:
         """MooseFS is a FUSE mount whose times are whole seconds."""
         return version.token.endswith("0" * 9) and is_fuse_directory(os.path.dirname(path))
-
-    def is_same_file(self, first: ObjectVersion, second: ObjectVersion) -> bool:
-        return parse_entry_id(first) == parse_entry_id(second)
 
     def check_entry(self, path: str, entry_id: int, watermark_ns: int, actual: ObjectVersion) -> None:
         if difference := describe_entry_difference(entry_id, watermark_ns, actual):

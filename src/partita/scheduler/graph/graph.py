@@ -17,8 +17,9 @@ from partita.model import recursion
 from partita.model.errors import IntegrityError, IterationLimitError
 from partita.model.job import Resumption, TaskManifest, TaskRecord, TaskSplit
 from partita.model.plan import FALLBACK_PREFIX, ROUTING_KEY_COUNT, FetchInput, InputFile, Plan, TableSink
-from partita.model.task import Remainder
+from partita.model.task import PendingCheck, Remainder
 from partita.scheduler.graph import topology, transitions
+from partita.scheduler.graph.input_checks import plan_check_tasks
 from partita.scheduler.graph.iterations import LoopSets
 from partita.scheduler.graph.layout import (
     FALLBACK_RECORD_NAME,
@@ -103,6 +104,8 @@ class JobGraph:
         saved_work.task_records.clear()  # Each record is freed once it is applied, not all at once in an event.
         self._changed_sets = deque(self.task_sets)
         self._outdated_manifests: deque[TaskManifest] = deque()
+        self._check_times: dict[TaskSet, float | None] = {}
+        """When the checks of each delayed check set are due. None until the next call of start_due_checks."""
         self._ready_sets: list[tuple[tuple[int, ...], TaskSet]] = []
         for task_set in self.snapshot_sets:
             self._extend_snapshot(task_set)
@@ -266,6 +269,16 @@ class JobGraph:
                 break
             self._start_next_step(self._changed_sets.popleft())
 
+    def start_due_checks(self, now: float) -> None:
+        """The delay passes here, where it takes no slot."""
+        for task_set, due_at in list(self._check_times.items()):
+            if due_at is None:
+                delays = (check.delay_seconds for check in task_set.pending_checks)
+                self._check_times[task_set] = now + max(delays, default=0)
+            elif now >= due_at:
+                del self._check_times[task_set]
+                self._changed_sets.append(task_set)
+
     def release_unneeded_files(self, completed_set: TaskSet) -> list[str]:
         """Mark as deleted, and return, the files whose consumers' own files have been consumed.
 
@@ -325,7 +338,7 @@ class JobGraph:
     def _start_next_step(self, task_set: TaskSet) -> None:
         if task_set.has_unfinished_tasks:
             self._restore_deleted_inputs(task_set)
-        if task_set.computation is not None or task_set.is_complete:
+        if task_set.computation is not None or task_set.is_complete or task_set in self._check_times:
             return
         if not all(awaited_set.tasks for awaited_set in task_set.awaited_sets):
             return
@@ -383,7 +396,7 @@ class JobGraph:
         sinks = [sink_set.get_result() for sink_set in task_set.sink_sets]
         manifests = task_set.manifests.copy()
         task_set.unchecked_tasks.clear()
-        skipped_files = self.skipped_files
+        skipped_files, pending_checks = self.skipped_files, task_set.pending_checks
 
         def resolve() -> tuple[ResolvedSet, list[TaskManifest], str]:
             resolved = transitions.resolve_set(
@@ -392,6 +405,8 @@ class JobGraph:
             if task_set.kind == "snapshot":
                 listing = self.listings[task_set.plan_index]
                 resolved = replace(resolved, listing=listing, skipped_files=skipped_files)
+            elif task_set.kind == "check":
+                resolved = replace(resolved, pending_checks=pending_checks)
             items = manifests.items()
             outdated = [item for task, item in items if not resolved.is_current(task.spec, item)]
             return resolved, outdated, resolved.digest_sink_layout()
@@ -442,8 +457,20 @@ class JobGraph:
             task_set.result = result
             self.completed_sets.append(task_set)
             self._changed_sets += task_set.consumer_sets
+            if result.pending_checks or task_set.check_set:
+                self._delay_checks(task_set, result.pending_checks)
             for loop in self.loops:
                 self._continue_loop(loop, task_set)
+
+    def _delay_checks(self, stage_set: TaskSet, checks: tuple[PendingCheck, ...]) -> None:
+        """The lineage decides which saved check tasks cover checks."""
+        if (task_set := stage_set.check_set) is None:
+            task_set = stage_set.check_set = topology.create_check_set(stage_set)
+            self._add_sets([task_set])
+            self.add_tasks(TaskBatch(task_set, plan_check_tasks(checks)))
+        task_set.resolved = task_set.result = task_set.computation = None
+        task_set.pending_checks, task_set.has_current_inputs = checks, False
+        self._check_times[task_set] = None
 
     def _may_repeat(self, task_set: TaskSet) -> bool:
         """Whether a further iteration may read the inputs of task_set."""

@@ -13,12 +13,13 @@ from partita.model.job import TaskManifest
 from partita.model.ledger import RowSetChecksum, StepStatus
 from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, InputFile, KeyRange, StageInput
 from partita.model.status import HotKey, LedgerEntry
-from partita.model.task import ExchangeFile, FileSnapshot, OutputFile, SnapshotTask
+from partita.model.task import ExchangeFile, FileSnapshot, OutputFile, PendingCheck, SnapshotTask
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
+from partita.scheduler.graph.input_checks import build_check_task
 from partita.scheduler.graph.layout import TaskSpec
 from partita.scheduler.sizing.profile import SizeProfile
 
-SetKind = Literal["snapshot", "merge", "query", "compaction", "retained"]
+SetKind = Literal["snapshot", "merge", "query", "compaction", "retained", "check"]
 EMPTY_DICT: dict[Any, Any] = {}
 """Shared by many records, to save memory. It must never be changed."""
 
@@ -53,6 +54,7 @@ class SetResult:
     """The sum of TaskResult.file_row_checksums."""
     further_exchanges: Mapping[int, "SetResult"] = field(default_factory=dict)
     """By exchange index: this result as the consumers of another exchange than the stage's first see it."""
+    pending_checks: tuple[PendingCheck, ...] = ()
 
 
 @dataclass(frozen=True, eq=False)
@@ -86,12 +88,16 @@ class ResolvedSet:
     listing: Sequence[InputFile] = ()
     """The input of a snapshot set."""
     skipped_files: Mapping[str, str] = field(default_factory=dict)
+    pending_checks: tuple[PendingCheck, ...] = ()
+    """The input of a check set."""
 
     def get_lineage(self, spec: TaskSpec) -> str:
         """The digest that an attempt copies into its manifest. It covers only the task's own input files."""
         if self.kind == "snapshot":
             task = self.build_snapshot_task(spec.key_range)
             return compute_digest([task.files, list(task.defects)])
+        if self.kind == "check":
+            return compute_digest([build_check_task(self.pending_checks, spec.key_range)])
         digests = [
             item.source_index.compute_digest(
                 ALL_KEYS if isinstance(item.declaration, BucketedInput) else spec.key_range

@@ -23,6 +23,7 @@ from partita.model.task import (
 )
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.indexes import RangeIndex
+from partita.scheduler.graph.input_checks import build_check_task
 from partita.scheduler.graph.layout import GroupSpec
 from partita.scheduler.graph.task_set import TaskSet, TaskState
 from partita.scheduler.sizing.grouping import list_key_ranges
@@ -39,6 +40,8 @@ def build_task(task: TaskState, plan: Plan, config: SchedulerConfig) -> Task:
         return replace(task_set.build_snapshot_task(key_range), row_groups=row_groups)
     if task_set.kind == "merge":
         return MergeTask(task_set.plan_index, key_range, select_exchange_files(task, 0), task.task_set.writes_run)
+    if task_set.kind == "check":
+        return build_check_task(task_set.pending_checks, key_range)
     if task_set.kind == "compaction":
         return CompactionTask(task_set.sink_files[key_range.start : key_range.end])
     file_splits: dict[str, tuple[FileSplit, ...]] = {}

@@ -20,7 +20,7 @@ from partita.model.plan import ExchangeInput, FetchInput, KeyRange, StageInput
 from partita.model.requirements import Requirements
 from partita.model.status import BucketSummary
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
-from partita.model.task import TaskMetrics, WrittenExchange, add_metrics
+from partita.model.task import PendingCheck, TaskMetrics, WrittenExchange, add_metrics
 from partita.scheduler.graph.indexes import ExchangeIndex
 from partita.scheduler.graph.layout import TaskSpec, format_task_id
 from partita.scheduler.graph.results import EMPTY_DICT, ResolvedSet, SetKind, SetResult
@@ -228,6 +228,10 @@ class TaskSet:
     consumer_sets: list[TaskSet] = field(default_factory=list)
     awaited_sets: list[TaskSet] = field(default_factory=list)
     """The set starts only once these have tasks, so that it does not take their slots."""
+    check_set: TaskSet | None = None
+    """Exists once a result of the stage has had pending checks. It is no consumer, because it reads no file of it."""
+    pending_checks: tuple[PendingCheck, ...] = ()
+    """The input of a check set."""
     histograms: list[BucketHistogram] = field(default_factory=list)
     """Parallel to Stage.output_exchange_indexes."""
     resolved: ResolvedSet | None = None

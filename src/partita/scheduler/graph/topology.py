@@ -114,6 +114,12 @@ def create_stage_set(plan: Plan, index: int, name: str, order: tuple[int, ...]) 
     return task_set
 
 
+def create_check_set(stage_set: TaskSet) -> TaskSet:
+    description = f"Check that the last inputs of {stage_set.name} were not overwritten"
+    name, order = f"{stage_set.name}-check", (*stage_set.order, 0)
+    return TaskSet(name, "check", stage_set.plan_index, description, order, is_fixed=True)
+
+
 def find_retained_stages(plan: Plan, stage_sets: list[TaskSet]) -> dict[int, RetainedStage]:
     return {
         index: RetainedStage(task_set.list_upstream_sets()[0], task_set, task_set)

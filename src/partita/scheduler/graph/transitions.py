@@ -15,6 +15,7 @@ from partita.model.task import OutputFile, merge_geometry_columns
 from partita.scheduler.graph.checks import check_output_schema, check_shards, verify_task_set
 from partita.scheduler.graph.hot_keys import sum_hot_keys
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
+from partita.scheduler.graph.input_checks import list_pending_checks
 from partita.scheduler.graph.results import (
     CommittedTask,
     ResolvedInput,
@@ -96,6 +97,7 @@ def build_set_result(
         profile=histograms[0].build_profile() if histograms else profile,
         exchange_row_count=sum(file.row_count for file in exchange_files),
         file_row_checksums=file_row_checksums,
+        pending_checks=list_pending_checks(results),
     )
     further_exchanges = {}
     for index, histogram in enumerate(histograms[1:]):
