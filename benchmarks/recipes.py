@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 
 from benchmarks.measurement import format_seconds, measure_command, select_cores
 from examples.compare import fingerprint_output
-from examples.recipes import model_filter, near_duplicates
+from examples.recipes import model_filter
 
 COPY_OPTIONS = "FORMAT parquet, ROW_GROUP_SIZE 10240, PER_THREAD_OUTPUT"
 ZSTD = "COMPRESSION zstd, COMPRESSION_LEVEL 1"
@@ -40,26 +40,6 @@ def _filter_file(path: Path, output: Path) -> None:
     pq.write_table(pages.filter(pc.field("score") >= 0.25), output / path.name, compression="zstd")
 
 
-def deduplicate_in_duckdb(data: str, output: str) -> None:
-    """Finds the components by union-find."""
-    duckdb.execute(near_duplicates.HASH_WORDS)
-    duckdb.create_function(
-        "hash_bands",
-        lambda words: near_duplicates.hash_bands(words.combine_chunks()),
-        ["UBIGINT[]"],
-        "UBIGINT[]",
-        type="arrow",
-    )
-    pages, parents = f"'{data}/pages/*.parquet'", {}
-    for first, second in duckdb.sql(near_duplicates.FIND_EDGES.format(pages=pages)).fetchall():
-        while first in parents or second in parents:
-            first, second = parents.get(first, first), parents.get(second, second)
-        if first != second:
-            parents[max(first, second)] = min(first, second)
-    duckdb.register("duplicates", pa.table({"page_id": list(parents)}))
-    duckdb.execute(f"COPY (FROM {pages} ANTI JOIN duplicates USING (page_id)) TO '{output}' ({COPY_OPTIONS}, {ZSTD})")
-
-
 def label_in_duckdb(data: str, output: str) -> None:
     Path(output).mkdir()
     script = Path("examples/clean_with_reasons.sql").read_text().format(data=data, output=output)
@@ -80,17 +60,11 @@ def build_commands(recipe: str, data: Path, output: Path, args: argparse.Namespa
 
     module = [sys.executable, "-m", f"examples.recipes.{recipe}", data]
     command = [sys.executable, "-m", "partita", "run", "--var", f"data={data}", "--var", f"output={output}"]
-    datatrove = [args.datatrove_python, "benchmarks/peers/run_datatrove.py", data, output, "--cores", args.cores]
     return {
         "model_filter": {
             "partita": [*module, output],
             "multiprocessing": call_peer(filter_in_processes),
             "duckdb": call_peer(filter_in_duckdb),
-        },
-        "near_duplicates": {
-            "partita": [*module, output.with_name("work"), output],
-            "duckdb": call_peer(deduplicate_in_duckdb),
-            "datatrove": datatrove,
         },
         "reasons": {"partita": [*command, "examples/clean_with_reasons.sql"], "duckdb": call_peer(label_in_duckdb)},
         "shards": {
@@ -103,9 +77,8 @@ def build_commands(recipe: str, data: Path, output: Path, args: argparse.Namespa
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="written by examples.recipes.generate_data")
-    parser.add_argument("recipe", choices=["model_filter", "near_duplicates", "reasons", "shards"])
-    parser.add_argument("--peer", choices=["duckdb", "multiprocessing", "datatrove"], default="duckdb")
-    parser.add_argument("--datatrove-python", default=sys.executable)
+    parser.add_argument("recipe", choices=["model_filter", "reasons", "shards"])
+    parser.add_argument("--peer", choices=["duckdb", "multiprocessing"], default="duckdb")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cores", type=int, default=8)
     args = parser.parse_args()
@@ -116,9 +89,8 @@ def main() -> None:
             command = build_commands(args.recipe, args.data_directory, output, args)[system]
             seconds[system].append(measure_command(command, select_cores(args.cores)).wall_seconds)
             for name in ("statistics", "rejected", "kept") if args.recipe == "reasons" else ("",):
-                is_exact = system != "datatrove"  # Its hash functions differ.
-                actual = fingerprint_output(output / name, expected.get(name) if is_exact else None)
-                if is_exact and actual != expected.setdefault(name, actual):
+                actual = fingerprint_output(output / name, expected.get(name))
+                if actual != expected.setdefault(name, actual):
                     sys.exit(f"the outputs differ: {actual}, {expected[name]}")
                 row_counts[system] = actual.row_count
     for system, values in seconds.items():

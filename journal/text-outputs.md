@@ -52,5 +52,5 @@ The guard beside staged and replaced files was named only `.parquet`, so `**/*.j
 of the six text extensions would cost every job six more metadata operations. Instead, whoever links or moves a text file
 first links the guard under that file's extension: one operation for each task of a text output, and none for Parquet.
 
-`verify` counts the lines of JSON files. It does not count CSV rows: values may hold line breaks, the manifest does not
-record the quote and escape characters, and the checksum already ties the file to the rows that the task counted.
+`verify` counts the lines of JSON files. CSV values may hold line breaks, so the manifest records the quote, escape and row
+terminator, and `verify` counts the terminators outside quotes. With an empty `QUOTE` or `ESCAPE` no reader can find the rows.

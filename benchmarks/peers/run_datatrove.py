@@ -12,7 +12,7 @@ from datatrove.utils.word_tokenizers import WordTokenizer
 
 
 class SpaceTokenizer(WordTokenizer):
-    """Splits as the recipe does. It is much faster than the default, spaCy."""
+    """Splits as examples/pipeline.sql does. It is much faster than the default, spaCy."""
 
     sent_tokenize = span_tokenize = None
 

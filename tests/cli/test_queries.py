@@ -167,3 +167,12 @@ def test_table_shows_nested_values_exactly(workspace):
     query = """SELECT [123456789012345678.25] AS l, 0.25 AS d, '{"a":1,"a":2}'::JSON AS j, '"},' AS "s:\\" """
     cells = run_query(workspace, query).stdout.splitlines()[3].split()
     assert cells == ["[123456789012345678.25]", "0.25", '{"a":1,"a":2}', '"},']
+
+
+@pytest.mark.parametrize("target", ["t", "SELECT * FROM t"])
+def test_describe_prints_the_names_and_types_of_the_columns(target):
+    text = f"CREATE TABLE t AS SELECT 1::HUGEINT AS id, ['a'] AS \"the words\"; DESCRIBE {target}"
+    assert json.loads(run_command("sql", text, "--json").stdout) == [
+        {"column_name": "id", "column_type": "HUGEINT"},
+        {"column_name": "the words", "column_type": "VARCHAR[]"},
+    ]

@@ -6,7 +6,11 @@ from pathlib import Path
 import duckdb
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
+from partita.storage import verification
+from partita.storage.output_manifest import read_output_manifest
+from partita.storage.posix import PosixStorage
 from tests.support.command import run_command, write_pages
 
 PAGES = "'{data}/pages/*.parquet'"
@@ -219,3 +223,19 @@ def test_glob_over_an_earlier_copy_is_refused(workspace):
     (workspace.directory / "old" / "1.jsonl").write_text('{"id": 1}\n')
     script = f"COPY (FROM {PAGES}) TO '{{output}}/a' (FORMAT json); COPY (FROM '{{data}}/**/*.jsonl') TO '{{output}}/b'"
     assert "after the COPY" in run_script(workspace, script, exit_code=3).stderr
+
+
+@pytest.mark.parametrize("options", ["HEADER false", r"ESCAPE '\', NEW_LINE '\r\n'", "QUOTE '|', COMPRESSION gzip"])
+def test_verify_counts_csv_rows_with_line_breaks(workspace, monkeypatch, options):
+    copies = (
+        f"COPY (SELECT {TEXT}, '|\\' FROM {PAGES}) TO '{{output}}/{name}' (FORMAT csv, {option});"
+        for name, option in (("a", options), ("b", "HEADER"))
+    )
+    run_script(workspace, "".join(copies))
+    monkeypatch.setattr(verification, "_READ_SIZE_BYTES", 1001)
+    for directory in map(str, (workspace.output, workspace.output / "a")):
+        manifest = read_output_manifest(PosixStorage(directory), directory)
+        assert verification.verify_output(directory).problems == ()
+        for file in manifest.files:
+            problem = verification.verify_file(directory, replace(file, row_count=0), manifest.csv_framings)
+            assert problem == f"has {file.row_count} rows, expected 0"

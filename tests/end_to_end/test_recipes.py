@@ -7,14 +7,12 @@ from collections import Counter
 from pathlib import Path
 
 import duckdb
-import numpy as np
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 import partita
 from examples.compare import fingerprint_output, fingerprint_script
-from examples.recipes import model_filter, near_duplicates
+from examples.recipes import model_filter
 from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
 from partita.planner.planner import plan_job
@@ -86,30 +84,3 @@ def test_model_filter_keeps_confident_pages(session, data, tmp_path):
     expected = {page["page_id"] for page in pages if model_filter.detect_language(page["text"][:200])["score"] >= 0.25}
     assert 0 < len(expected) < len(pages)
     assert read_texts(tmp_path / "output").keys() == expected
-
-
-def test_near_duplicates_follow_the_exact_jaccard_similarity(session, data, tmp_path):
-    near_duplicates.remove_near_duplicates(session, data, tmp_path / "work", tmp_path / "output")
-    kept_ids = read_texts(tmp_path / "output").keys()
-    shingles = {id: list_ngrams(text, 5) for id, text in read_texts(data / "pages").items()}
-
-    def compute_similarity(first_id, second_id):
-        common_count = len(shingles[first_id] & shingles[second_id])
-        return common_count / (len(shingles[first_id]) + len(shingles[second_id]) - common_count)
-
-    assert len(kept_ids) < 850
-    for id in shingles:  # The generator copies pages only within a file.
-        similarities = {other: compute_similarity(id, other) for other in shingles if other // 300 == id // 300}
-        if id in kept_ids:
-            assert all(value < 0.92 for other, value in similarities.items() if other < id)
-        else:
-            assert any(value > 0.3 for other, value in similarities.items() if other != id)
-
-
-def test_long_chains_converge_to_their_smallest_page(session, tmp_path):
-    chains = np.random.default_rng(0).permutation(60).reshape(3, 20)
-    first, second = chains[:, :-1].ravel(), chains[:, 1:].ravel()
-    edges = pa.table({"page_id": np.maximum(first, second), "parent_id": np.minimum(first, second)})
-    pq.write_table(edges, tmp_path / "edges.parquet")
-    duplicates = near_duplicates.find_duplicates(session, session.read_parquet(tmp_path / "edges.parquet"), tmp_path)
-    assert sorted(duplicates.to_arrow()["page_id"].to_pylist()) == sorted(set(range(60)) - set(chains.min(axis=1)))

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 import partita
 from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import parse_script, parse_setup_statements
+from partita.model import thresholds
 from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.settings import JobSettings
 from partita.planner.planner import plan_job
@@ -208,3 +209,48 @@ def test_cast_reads_the_text_of_a_csv_file_only_where_it_does_in_duckdb(statemen
     Path("numbers.csv").write_text("v\n12345678901234567.89\n")
     run_script(script := f"{statements}; COPY t TO 'output' (FORMAT parquet)")
     assert_matches_duckdb(script)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT id, min(url) AS url, string_agg(part, '0' ORDER BY part) AS text "
+        "FROM (SELECT *, unnest(string_split(text, '0')) AS part FROM 'pages/*.parquet') GROUP BY id",
+        "FROM 'pages.jsonl'",
+    ],
+    ids=["string_agg", "json"],
+)
+def test_text_without_a_parquet_row_is_written_once_for_all_selections(rows, monkeypatch):
+    monkeypatch.setattr(thresholds, "MIN_SAMPLED_INPUT_BYTES", 0)
+    duckdb.execute("COPY (FROM 'pages/*.parquet') TO 'pages.jsonl'")
+    script = f"""CREATE TABLE pages AS {rows};
+        CREATE TABLE newest AS FROM pages QUALIFY row_number() OVER (PARTITION BY url ORDER BY id DESC) = 1;
+        CREATE TABLE exact AS FROM newest QUALIFY row_number() OVER (PARTITION BY md5(text) ORDER BY id) = 1;
+        CREATE TABLE capped AS FROM exact QUALIFY row_number() OVER (PARTITION BY id % 70 ORDER BY id) <= 3;
+        COPY (FROM capped WHERE id > (SELECT avg(id) FROM capped)) TO 'output' (FORMAT parquet)"""
+    exchanges = run_script(script).plan.exchanges
+    assert_matches_duckdb(script)
+    assert (
+        sum(any(re.fullmatch(r"(text|string_agg)_\d+", column.name) for column in item.columns) for item in exchanges)
+        == 1
+    )
+
+
+def test_chain_that_is_deeper_than_the_recursion_limit_is_cut():
+    step = "CREATE OR REPLACE TABLE t AS SELECT (id * 3) % 1009 AS id FROM t WHERE id <> 5;"
+    script = f"CREATE TABLE t AS SELECT id FROM 'pages/*.parquet'; {step * 260} COPY t TO 'output' (FORMAT parquet)"
+    run_script(script)
+    assert_matches_duckdb(script)
+
+
+def test_inserts_of_a_table_into_itself_are_planned():
+    """The shuffle needs a row id from each of 2^12 paths to the scan."""
+    steps = "".join(f"INSERT INTO t FROM t WHERE id % 20 = {index};" for index in range(12))
+    script = f"CREATE TABLE t AS FROM 'pages/*.parquet'; {steps} COPY t TO 'output' (FORMAT parquet)"
+    assert len(plan_job(parse_script(script), JobSettings(shard_count=2)).plan.stages) < 120
+
+
+@pytest.mark.parametrize("statements", ["COMMIT", "BEGIN; BEGIN", "BEGIN; ROLLBACK"])
+def test_unbalanced_or_undone_transaction_is_refused(statements):
+    with pytest.raises(PlanningError, match="on line 1"):
+        parse_script(f"{statements}; COPY (SELECT 1) TO 'output' (FORMAT parquet)")

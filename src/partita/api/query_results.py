@@ -27,9 +27,18 @@ class QueryResult(NamedTuple):
     """In the order of their rows."""
     row_count: int
     status: JobStatus
+    lines: tuple[str, ...] = ()
+    """Rows that no file holds."""
+
+    def describe_columns(self) -> "QueryResult":
+        rows = ({"column_name": column.name, "column_type": column.type} for column in self.columns)
+        lines = tuple(json.dumps(row, separators=(",", ":")) for row in rows)
+        columns = Column("column_name", "VARCHAR"), Column("column_type", "VARCHAR")
+        return QueryResult(columns, [], len(lines), self.status, lines)
 
     def read_lines(self) -> Iterator[str]:
         """Yields each row of an uncompressed JSON output."""
+        yield from self.lines
         for path in self.paths:
             with open(path, encoding="utf-8", newline="\n") as file:
                 yield from (line.removesuffix("\n") for line in file)

@@ -85,14 +85,14 @@ class ScriptTables:
             raise PlanningError(f"INSERT names {insert.table_name}, which is not a table that the script has created")
         table = self._tables[key]
         values = split_values(insert.query)
-        query = "" if values else self._replace_readers(insert.query)
+        query = "" if values else self._replace_readers(insert.add_ctes(insert.query))
         results = self._binder.describe_query(query) if query else []
         names = [name for name, _ in results] if insert.is_by_name else insert.column_names
         columns = _select_columns(table, names or [column.name for column in table.columns], insert.table_name)
         if counts := {len(row) for row in (values[0] if values else [results])} - {len(columns)}:
             raise PlanningError(f"INSERT has {min(counts)} values for {len(columns)} columns of {insert.table_name}")
         if values:
-            query = self._replace_readers(_format_values(*values, columns, table.defaults))
+            query = self._replace_readers(insert.add_ctes(_format_values(*values, columns, table.defaults)))
         elif len(columns) == len(table.columns) and [name for _, name in results] != [item.type for item in columns]:
             query = self._cast_results(query, columns)
         items = (

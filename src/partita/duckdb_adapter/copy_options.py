@@ -14,7 +14,7 @@ from partita.duckdb_adapter.tokens import Token, get_text, split_tokens, strip_p
 from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PlanningError, StorageUnavailableError, UnsupportedQueryError
-from partita.model.plan import ParquetOptions
+from partita.model.plan import CsvFraming, ParquetOptions
 
 _OPTION_ALIASES = {
     "CODEC": "COMPRESSION",
@@ -49,6 +49,7 @@ _FORMAT_OPTIONS = {
     "json": ("ARRAY", *_TIME_OPTIONS),
     "csv": ("HEADER", *_ROW_OPTIONS),
 }
+_FRAMING_DEFAULTS = {"QUOTE": '"', "ESCAPE": '"', "NEW_LINE": "\n", "NULLSTR": "", "DELIMITER": ","}
 _TEXT_COMPRESSIONS = ("auto", "auto_detect", "infer", "none", "uncompressed", "gzip", "zstd")
 _OVERWRITE_OPTIONS = ("OVERWRITE", "OVERWRITE_OR_IGNORE", "APPEND")
 
@@ -119,13 +120,25 @@ def parse_copy_options(text: str, tokens: Sequence[Token], output_path: str) -> 
     compression = (evaluate_option("COMPRESSION", "VARCHAR") or "auto").lower()
     if compression not in _TEXT_COMPRESSIONS:
         raise PlanningError(f"COPY option COMPRESSION is {compression}: FORMAT {file_format} takes gzip, zstd or none")
+    has_header = file_format == "csv" and evaluate_option("HEADER", "BOOLEAN") is not False
+    texts = {name: evaluate_option(name, "VARCHAR") for name in _FRAMING_DEFAULTS if name in values}
     return replace(
         options,
+        csv_framing=_describe_framing(_FRAMING_DEFAULTS | texts, has_header) if file_format == "csv" else None,
         format=file_format,
         compression=infer_codec(output_path, compression) or "uncompressed",
-        has_header=file_format == "csv" and evaluate_option("HEADER", "BOOLEAN") is not False,
+        has_header=has_header,
         text_options=tuple(option for name, option in formatted_options.items() if name in _ROW_OPTIONS),
     )
+
+
+def _describe_framing(texts: dict[str, str], has_header: bool) -> CsvFraming | None:
+    """DuckDB quotes each value that has a line break, but never NULLSTR."""
+    terminator = {"\\n": "\n", "\\r\\n": "\n", "\r\n": "\n", "\\r": "\r"}.get(texts["NEW_LINE"], texts["NEW_LINE"])
+    characters = texts["QUOTE"], texts["ESCAPE"], terminator
+    if terminator not in ("\n", "\r") or terminator in texts["NULLSTR"] + texts["DELIMITER"] + "".join(characters[:2]):
+        return None
+    return CsvFraming(*characters, has_header) if all(len(item.encode()) == 1 for item in characters) else None
 
 
 def check_text_options(options: ParquetOptions, column_names: Sequence[str]) -> None:

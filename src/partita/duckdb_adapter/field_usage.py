@@ -1,7 +1,8 @@
 """Finds which columns and struct fields of a table can affect a query's result, including those that it lacks."""
 
 import itertools
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from functools import lru_cache
 from typing import Any
 
 from msgspec.structs import astuple, replace
@@ -44,7 +45,7 @@ def add_field_usage(
     )
     table_names = [f"{table_prefix}{index}" for index in range(len(sources))]
     usages = [source.field_usage for source in sources]
-    if can_drift and not _has_column_pattern([*queries, *(statement.body for statement in script.setup_statements)]):
+    if can_drift and not any(map(_has_column_pattern, [*queries, *(item.body for item in script.setup_statements)])):
         row_hashes = (f"SELECT hash(__partita_row) FROM ({query}\n) AS __partita_row" for query in queries)
         query = " UNION ALL ".join(row_hashes) if len(queries) > 1 else queries[0]
         usages = _find_field_usage(binder, query, table_names)
@@ -91,9 +92,10 @@ def _find_field_usage(binder: Binder, query: str, table_names: Sequence[str]) ->
     return [FieldUsage(tuple(sorted(paths[name])), (f"{_PROBE_PREFIX}{name}",) in paths[name]) for name in table_names]
 
 
-def _has_column_pattern(texts: Iterable[str]) -> bool:
+@lru_cache(maxsize=4096)  # Each statement of a script checks all others.
+def _has_column_pattern(text: str) -> bool:
     """COLUMNS(...) and * LIKE may select a column of another name than the probe's."""
-    tokens = (token for text in texts for token in tokenize(text) if token.kind != "comment")
+    tokens = (token for token in tokenize(text) if token.kind != "comment")
     return any(
         (first.word == "COLUMNS" and second.text == "(") or (first.text == "*" and second.word in _PATTERN_WORDS)
         for first, second in itertools.pairwise(tokens)

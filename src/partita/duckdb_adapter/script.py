@@ -1,5 +1,6 @@
 """Splits a job script into its setup statements, queries and outputs, with DuckDB's parser and tokenizer."""
 
+import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Literal
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from partita.duckdb_adapter.copy_options import parse_copy_options, parse_output_path
 from partita.duckdb_adapter.copy_targets import find_common_directory
 from partita.duckdb_adapter.databases import borrow_database
-from partita.duckdb_adapter.table_statements import find_table_query, parse_insert
+from partita.duckdb_adapter.table_statements import find_insert_index, find_table_query, parse_insert
 from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
 from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import PlanningError, UnsupportedQueryError, UsageError
@@ -27,8 +28,10 @@ _REWRITES = {
     "ALTER": "write CREATE OR REPLACE TABLE t AS SELECT ... FROM t, with the new columns",
     "MERGE": "write CREATE OR REPLACE TABLE t AS SELECT ... FROM t FULL JOIN ...",
     "RECURSIVE": "write CREATE VIEW v AS WITH RECURSIVE t AS (...) FROM t",
-    "WITH": "write INSERT INTO t WITH ... SELECT ..., or put the query in CREATE TABLE or COPY",
+    "WITH": "put the query in CREATE TABLE, INSERT or COPY",
+    "ROLLBACK": "remove it and the statements that it undoes",
 }
+_TRANSACTION = re.compile(r"(BEGIN|START)( TRANSACTION| WORK)?( READ WRITE)?|(COMMIT|END)( TRANSACTION| WORK)?")
 
 
 class SetupStatement(Record, frozen=True):
@@ -82,7 +85,7 @@ def parse_script(text: str, variables: Mapping[str, str] | None = None) -> Scrip
     if "\0" in text:
         raise PlanningError("the script contains a NUL character: save the file as UTF-8, not UTF-16")
     text = substitute_variables(text, variables or {})
-    statements = _split_statements(text)
+    statements = _remove_transactions(text, _split_statements(text))
     copy_indexes = [index for index, tokens in enumerate(statements) if tokens[0].word == "COPY"]
     if not copy_indexes:
         raise PlanningError(f"the script has no output: end it with {_COPY_FORM}")
@@ -124,6 +127,20 @@ def _split_statements(text: str) -> list[list[Token]]:
     return split_tokens([token for token in tokenize(text) if token.kind != "comment"], ";")
 
 
+def _remove_transactions(text: str, statements: Sequence[list[Token]]) -> list[list[Token]]:
+    """BEGIN and COMMIT change nothing, because a job is one transaction."""
+    remaining, is_open = [], False
+    for tokens in statements:
+        if not (match := _TRANSACTION.fullmatch(" ".join(token.word for token in tokens))):
+            remaining.append(tokens)
+        elif is_open == bool(match[1]):
+            state = "a transaction is already active" if is_open else "no transaction is active"
+            raise PlanningError(f"{tokens[0].word} on line {_get_line_number(text, tokens)}: {state}")
+        else:
+            is_open = not is_open
+    return remaining
+
+
 def _get_line_number(text: str, tokens: Sequence[Token]) -> int:
     return text.count("\n", 0, tokens[0].start) + 1
 
@@ -142,9 +159,9 @@ def _parse_statement(text: str, tokens: Sequence[Token]) -> SetupStatement:
     kind_index = next(index for index, token in enumerate(tokens) if token.word not in _CREATE_MODIFIERS)
     if tokens[0].word == "CREATE" and tokens[kind_index].word in ("MACRO", "FUNCTION", "VIEW", "TABLE"):
         return _parse_definition(text, sql, tokens[kind_index:])
-    if tokens[0].word == "INSERT":
+    if find_insert_index(tokens) is not None:
         insert = parse_insert(sql)
-        return SetupStatement("insert", insert.table_name, sql, insert.query)
+        return SetupStatement("insert", insert.table_name, sql, insert.add_ctes(insert.query))
     if tokens[0].word == "DROP" and tokens[1].word in ("TABLE", "VIEW", "MACRO", "FUNCTION"):
         name_token = tokens[-2] if tokens[-1].word in ("CASCADE", "RESTRICT") and tokens[3:] else tokens[-1]
         return SetupStatement("drop", name_token.name, sql, "")

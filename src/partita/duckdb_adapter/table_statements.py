@@ -17,6 +17,12 @@ class Insert:
     """Empty if the statement lists none."""
     is_by_name: bool
     query: str
+    ctes: str
+    """The WITH clause before INSERT."""
+
+    def add_ctes(self, query: str) -> str:
+        has_clause = self.ctes and _list_tokens(query)[0].word in ("WITH", "(")
+        return f"{self.ctes} FROM ({query})" if has_clause else f"{self.ctes} {query}".lstrip()
 
 
 def find_table_query(text: str, tokens: Sequence[Token]) -> str:
@@ -37,8 +43,25 @@ def get_table_prefix(sql: str) -> str:
     return sql[: tokens[find_token(tokens, "AS") or 0].end]
 
 
+def find_insert_index(tokens: Sequence[Token]) -> int | None:
+    """Returns the index of the keyword INSERT, or None for another statement. A CTE may be named insert."""
+    if tokens[0].word != "WITH":
+        return 0 if tokens[0].word == "INSERT" else None
+    index = 0
+    while (offset := find_token(tokens[index + 1 :], "INSERT")) is not None:
+        index += offset + 1
+        if tokens[index - 1].text == ")" and [token.word for token in tokens[index + 1 : index + 2]] in (
+            ["INTO"],
+            ["OR"],
+        ):
+            return index
+    return None
+
+
 def parse_insert(sql: str) -> Insert:
     tokens = _list_tokens(sql)
+    insert_index = find_insert_index(tokens)
+    ctes, tokens = get_text(sql, tokens[: insert_index or 0]), tokens[insert_index:]
     words = [token.word for token in tokens]
     if words[1] != "INTO" or any(words[index : index + 2] == ["ON", "CONFLICT"] for index in range(len(words))):
         raise UnsupportedQueryError(
@@ -56,7 +79,7 @@ def parse_insert(sql: str) -> Insert:
     if words[index] == "(" and words[index + 1] not in _QUERY_WORDS:
         end = index + (find_token(tokens[index:], ")") or 0)
         names, index = tuple(token.name for token in tokens[index + 1 : end : 2]), end + 1
-    return Insert(tokens[2].name, names, is_by_name, get_text(sql, tokens[index:]))
+    return Insert(tokens[2].name, names, is_by_name, get_text(sql, tokens[index:]), ctes)
 
 
 def split_values(query: str) -> tuple[list[list[str]], str] | None:

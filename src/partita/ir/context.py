@@ -33,6 +33,8 @@ class PlanContext:
     """Subplans that are computed once and read by several SharedScans."""
     merged_ids: set[int] = field(default_factory=set)
     """The shared subplans that hold the filters and projections of their readers."""
+    row_ids: dict[int, Attribute] = field(default_factory=dict)
+    """By shared subplan: an attribute that differs between any two of its rows, unless it has been pruned."""
     notes: list[str] = field(default_factory=list)
     """Optimizer decisions that explain prints."""
     row_count_cache: dict[Operator, float] = field(default_factory=dict)
@@ -42,6 +44,8 @@ class PlanContext:
     min_guessed_selectivity: float = 0.0
     reuses_state: bool = False
     """The job reads and leaves retained runs."""
+    has_fixed_plan: bool = False
+    """The plan decides ties in shards, so no timing or timeout of a sample may change it."""
     ignores_filters: bool = False
     """Estimates assume that no filter or join removes a row."""
     reserved_ids: set[int] = field(default_factory=set)

@@ -226,6 +226,8 @@ class Join(Operator):
     domain_id: int | None = None
     """Until decorrelation: each DomainScan with this id below right reads the distinct values of domain."""
     domain: tuple[Attribute, ...] = ()
+    is_fetch: bool = False
+    """An inner join that only adds the wide values of left, in which each right row has exactly one match."""
 
     @property
     def children(self) -> tuple[Operator, ...]:
@@ -419,6 +421,11 @@ def walk_operators(operator: Operator) -> Iterator[Operator]:
     while pending:  # Nested generators would pass each operator through all its ancestors.
         yield (operator := pending.pop())
         pending += reversed(operator.children)
+
+
+def measure_depth(operator: Operator) -> int:
+    """Returns the number of operators on the longest path to a leaf."""
+    return 1 + max(map(measure_depth, operator.children), default=0)
 
 
 def find_path(root: Operator, target: Operator) -> tuple[Operator, ...]:

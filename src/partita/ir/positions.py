@@ -1,6 +1,6 @@
 """Attributes that tell where each row comes from, and that every attempt of a task computes alike."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from partita.ir import operators as op
 from partita.ir.context import Definitions, PlanContext
@@ -76,6 +76,8 @@ def _add_digest(
 class _OriginTracer:
     context: PlanContext
     must_be_unique: bool
+    _shared_origins: dict[int, tuple[Attribute, ...]] = field(default_factory=dict)
+    """A chain of n tables that are each read twice has 2^n paths."""
 
     def trace_origin(self, operator: op.Operator) -> _Origin:
         match operator:
@@ -89,7 +91,10 @@ class _OriginTracer:
             case op.Project():
                 child, origin = self.trace_origin(operator.child)
                 return replace(operator, child=child, outputs=tuple(dict.fromkeys(operator.outputs + origin))), origin
-            case op.Filter() | op.Tee() | op.Window() | op.TopK() | op.Join(kind="semi" | "anti" | "mark"):
+            case op.Join(is_fetch=True):
+                right, origin = self.trace_origin(operator.right)
+                return replace(operator, right=right), origin
+            case op.Filter() | op.Fetch() | op.Tee() | op.Window() | op.TopK() | op.Join(kind="semi" | "anti" | "mark"):
                 child, origin = self.trace_origin(operator.children[0])
                 return operator.replace_children([child, *operator.children[1:]]), origin
             case op.Constant() if operator.row_count > 1:
@@ -139,7 +144,10 @@ class _OriginTracer:
         return operator, ()
 
     def _trace_shared_scan(self, scan: op.SharedScan) -> _Origin:
-        self.context.shared[scan.shared_id], origin = self.trace_origin(self.context.shared[scan.shared_id])
+        shared, origins = self.context.shared, self._shared_origins
+        if scan.shared_id not in origins:
+            shared[scan.shared_id], origins[scan.shared_id] = self.trace_origin(shared[scan.shared_id])
+        origin = origins[scan.shared_id]
         copies = tuple(map(self.context.copy_attribute, origin))
         return replace(scan, outputs=scan.outputs + copies, origins=scan.origins + origin), copies
 

@@ -123,8 +123,10 @@ def list_shared_ids(root: Operator, context: PlanContext) -> list[int]:
 def isolate_shared_subplans(context: PlanContext) -> Iterator[None]:
     """Undoes all changes to context.shared on exit."""
     original, context.shared = context.shared, dict(context.shared)
-    yield
-    context.shared = original
+    try:
+        yield
+    finally:
+        context.shared = original
 
 
 def list_subplans(root: Operator, context: PlanContext) -> list[Operator]:

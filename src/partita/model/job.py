@@ -9,7 +9,7 @@ from msgspec.structs import asdict, replace
 from partita.model.input_record import InputRecord
 from partita.model.ledger import StepStatus
 from partita.model.object_version import ObjectVersion
-from partita.model.plan import Bucketing, Column, FileSample, KeyRange
+from partita.model.plan import Bucketing, Column, CsvFraming, FileSample, KeyRange
 from partita.model.record import Record
 from partita.model.settings import JobSettings
 from partita.model.status import FINAL_JOB_STATES, JobError, JobState, JobStatus
@@ -442,6 +442,8 @@ class OutputManifest(Record, frozen=True):
     writes: dict[str, str] = {}
     """WriteIdentity.format_text of the earlier jobs of this path and then of this job, by job id."""
     input_record: InputRecord | None = None
+    csv_framings: dict[str, CsvFraming] = {}
+    """By the directory of a member with a slash after it, or by "" without members."""
 
     def list_member_files(self, name: str) -> tuple[ManifestFile, ...]:
         """Their paths are relative to the member's directory."""

@@ -516,6 +516,16 @@ class Stage(Record, frozen=True):
         return self.strategy.row_limit if isinstance(self.strategy, LimitedScan) else None
 
 
+class CsvFraming(Record, frozen=True):
+    """What tells the end of a row in a CSV output from a line break in a value."""
+
+    quote: str
+    escape: str
+    terminator: str
+    """The last character of a row."""
+    has_header: bool
+
+
 class ParquetOptions(Record, frozen=True):
     """The supported options of COPY, with DuckDB's defaults."""
 
@@ -532,6 +542,8 @@ class ParquetOptions(Record, frozen=True):
     has_header: bool = False
     text_options: tuple[str, ...] = ()
     """The options of a JSON or CSV output that decide the bytes of a row, as SQL."""
+    csv_framing: CsvFraming | None = None
+    """None also if the options leave the end of a row ambiguous."""
 
     @property
     def extension(self) -> str:

@@ -12,6 +12,8 @@ POSITION_COST_BYTES = 64
 """Exchanging a position and fetching its row costs as much as exchanging this many bytes."""
 NARROW_VALUE_BYTES = 16
 """Up to this width, a value is not worth a change of the plan."""
+MAX_TABLE_DEPTH = 100
+"""A longer chain of operators in a script's tables is cut by an exchange, because the rules recurse over each chain."""
 MIN_SAMPLED_INPUT_BYTES = 128 << 20
 """If the scans decode less, a bad plan costs less than a sample."""
 MIN_FALLBACK_BYTES = 256 << 20

@@ -58,16 +58,20 @@ def build_alternative(
     """Applies rewrite without changing the context's shared subplans."""
     with isolate_shared_subplans(context):
         root = prune_plan(rewrite(root, context) if rewrite else root, context)
-        has_fetch = any(isinstance(operator, Fetch) for operator in walk_plan(root, context))
-        return Alternative(root, context.shared, estimate_cost(root, context), has_fetch)
+        has_fetch = any(
+            isinstance(node, Fetch) or (isinstance(node, Join) and node.is_fetch) for node in walk_plan(root, context)
+        )
+        return Alternative(
+            root, context.shared, estimate_cost(root, context, is_pruned=isinstance(root, Output)), has_fetch
+        )
 
 
-def estimate_cost(root: Operator, context: PlanContext) -> PlanCost:
+def estimate_cost(root: Operator, context: PlanContext, *, is_pruned: bool = False) -> PlanCost:
     """root has no Shuffles yet. A plan that would be refused costs infinity. Writing the output is not counted."""
     trial = replace(context, shared=dict(context.shared), notes=[], row_count_cache={})
     if not isinstance(root, Output):
         root = Output(root, root.attributes, tuple(attribute.sql for attribute in root.attributes))
-    root = prune_plan(root, trial)
+    root = root if is_pruned else prune_plan(root, trial)
     try:
         insert_shared_exchanges(root, trial)
         root = insert_exchanges(root, trial)

@@ -132,6 +132,8 @@ def _compute_row_count(operator: Operator, context: PlanContext) -> float:
             return estimate_group_count(operator.outputs, 1e12)
         case UnionAll():
             return sum(estimate_row_count(branch, context) for branch in operator.branches)
+        case Join(is_fetch=True):
+            return estimate_row_count(operator.right, context)
         case Filter() if context.ignores_filters:
             return estimate_row_count(operator.child, context)
         case Join() if context.ignores_filters:
@@ -282,6 +284,8 @@ def bound_row_count(operator: Operator, context: PlanContext, count_input_rows: 
             return min(group_count, max(1, count_input_rows(operator.child)))
         case UnionAll():
             return sum(count_input_rows(branch) for branch in operator.branches)
+        case Join(is_fetch=True):
+            return count_input_rows(operator.right)
         case Join():
             left, right = (count_input_rows(child) for child in operator.children)
             if operator.is_existence_test or operator.asof_condition:

@@ -75,6 +75,8 @@ def _drop_results(operator: Operator, required: set[Attribute]) -> Operator:
             return replace(operator, calls=window_calls) if window_calls else _drop_results(operator.child, required)
         case Join(kind="mark") if operator.mark not in required:
             return _drop_results(operator.left, required)
+        case Join(is_fetch=True) if required.isdisjoint(operator.left.attributes):
+            return _drop_results(operator.right, required)
         case Fetch():
             fetched = _keep_attributes(operator.fetched, required)
             return replace(operator, fetched=fetched) if fetched else _drop_results(operator.child, required)

@@ -50,7 +50,11 @@ from partita.optimizer.distribution.partition_ordered_output import (
 from partita.optimizer.distribution.rank_global_quantiles import rank_global_quantiles
 from partita.optimizer.distribution.reduce_hot_keys import reduce_hot_keys
 from partita.optimizer.distribution.reduce_join_inputs import reduce_join_inputs
-from partita.optimizer.distribution.shard_output import exchange_sharded_output, order_sharded_output
+from partita.optimizer.distribution.shard_output import (
+    combines_input_rows,
+    exchange_sharded_output,
+    order_sharded_output,
+)
 from partita.optimizer.distribution.use_bucketed_inputs import use_bucketed_inputs
 from partita.optimizer.late_materialization.push_expressions import unpack_structs
 from partita.optimizer.late_materialization.select_rows import select_rows
@@ -262,6 +266,7 @@ def open_logical_plan(
         refuse_reading_earlier_members(script, outputs, context)
         root = build_member_root(outputs) if script.members else outputs[0]
         check_round_trip(reader, binder)
+        context.has_fixed_plan = bool(settings.shard_count) and (not tables or combines_input_rows(root, context))
         yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
 
 

@@ -1,4 +1,4 @@
-"""Estimates a source's size and column statistics from a few footers, without reading rows."""
+"""Estimates a source's size and column statistics from a few footers, or from the first rows of a text file."""
 
 import math
 from collections.abc import Collection, Mapping, Sequence
@@ -9,12 +9,14 @@ import duckdb
 
 from partita.duckdb_adapter.databases import use_threads
 from partita.duckdb_adapter.error_texts import is_storage_fault
-from partita.duckdb_adapter.reader_sql import format_path_list
+from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
 from partita.ir.types import ScalarType, get_fixed_width
+from partita.model import thresholds
 from partita.model.identifiers import fold_case
 from partita.model.plan import Column
 
 _FOOTER_SAMPLE_SIZE = 3
+_TEXT_SAMPLE_ROW_COUNT = 1000
 _MAX_CHUNK_COUNT = 20_000
 """Of one footer. DuckDB takes 10 microseconds to list each column chunk."""
 _TEXT_COMPRESSION_RATIO = 4
@@ -110,6 +112,7 @@ def estimate_source(
     sizes: Mapping[str, int],
     size_bytes: int,
     columns: Sequence[Column],
+    options: Mapping[str, str] | None = None,
 ) -> SourceEstimate:
     """sizes has some or all of the files by path, in listing order. size_bytes is the total of all files."""
     widths = {column.name: _get_default_width(column) for column in columns}
@@ -120,6 +123,14 @@ def estimate_source(
     footer_paths, leaves = _read_footers(connection, tuple(candidates) if file_format == "parquet" else ())
     if not footer_paths:
         ratio = _TEXT_COMPRESSION_RATIO if next(iter(sizes)).lower().endswith(_COMPRESSED_EXTENSIONS) else 1
+        if file_format != "parquet" and options and size_bytes * ratio >= thresholds.MIN_SAMPLED_INPUT_BYTES:
+            rows = format_function_call(file_format, format_path_list([next(iter(candidates))]), options)
+            lengths = _measure_value_lengths(connection, rows)
+            widths |= {
+                name: max(width, lengths.get(name, 0))
+                for name, width in widths.items()
+                if width == _DEFAULT_VARIABLE_WIDTH
+            }
         return SourceEstimate(size_bytes, int(size_bytes * ratio / sum(widths.values())) + 1, widths, {}, {}, ())
 
     sampled_row_count = sum(leaf.row_count for leaf in leaves)
@@ -140,6 +151,18 @@ def estimate_source(
     return SourceEstimate(
         size_bytes, row_count, widths, distinct_counts, struct_widths, footer_paths, row_groups_per_file
     )
+
+
+def _measure_value_lengths(connection: duckdb.DuckDBPyConnection, reader_call: str) -> dict[str, float]:
+    """Returns the mean bytes of each column's text in the first rows, or nothing if they are invalid."""
+    rows = f"(FROM {reader_call} LIMIT {_TEXT_SAMPLE_ROW_COUNT})"
+    try:
+        cursor = connection.execute(f"SELECT avg(coalesce(strlen(COLUMNS(*)::VARCHAR), 0)) FROM {rows}")
+        return {item[0]: length or 0 for item, length in zip(cursor.description, cursor.fetchall()[0], strict=True)}
+    except (duckdb.Error, UnicodeDecodeError) as error:
+        if isinstance(error, duckdb.Error) and is_storage_fault(error):
+            raise
+        return {}
 
 
 def _read_footers(

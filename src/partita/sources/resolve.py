@@ -64,7 +64,7 @@ def resolve_source(
         absolute_paths = [file.path for file in listing.files]
         sizes = {file.path: file.planned_version.size_bytes for file in listing.files if file.planned_version}
         estimate = estimate_source(
-            connection, file_format, sizes, estimate_listing_bytes(listing.files), schema.columns
+            connection, file_format, sizes, estimate_listing_bytes(listing.files), schema.columns, schema.options
         )
     except duckdb.Error as error:
         raise translate_duckdb_error(", ".join(paths[:3]), error) from error

@@ -26,7 +26,7 @@ from partita.model.job import (
     StageLedger,
     TaskManifest,
 )
-from partita.model.plan import ALL_KEYS, Plan, Sink, SinkGroup, SinkOutput, TableSink
+from partita.model.plan import ALL_KEYS, CsvFraming, Plan, Sink, SinkGroup, SinkOutput, TableSink
 from partita.model.table import TableIntent, TableState
 from partita.model.task import FileSnapshot, OutputFile, count_result_rows
 from partita.storage import layout
@@ -240,9 +240,15 @@ def _encode_manifests(
         skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
         members=tuple(member.name for member in plan.sink.members) if isinstance(plan.sink, SinkGroup) else (),
+        csv_framings=_list_csv_framings(plan.sink),
     )
     member_manifests = dict(_encode_member_manifests(manifest, plan.sink))
     return {layout.OUTPUT_MANIFEST_NAME: encode_output_manifest(manifest), **member_manifests}
+
+
+def _list_csv_framings(sink: Sink) -> dict[str, CsvFraming]:
+    options = {f"{m.name}/": m.options for m in sink.members} if isinstance(sink, SinkGroup) else {"": sink.options}
+    return {prefix: item.csv_framing for prefix, item in options.items() if item.csv_framing}
 
 
 def _encode_member_manifests(manifest: OutputManifest, sink: Sink) -> Iterator[tuple[str, bytes]]:
@@ -259,6 +265,7 @@ def _encode_member_manifests(manifest: OutputManifest, sink: Sink) -> Iterator[t
             inputs=(),
             input_record=None,
             members=(),
+            csv_framings={"": member.options.csv_framing} if member.options.csv_framing else {},
         )
         yield f"{member.name}/{layout.OUTPUT_MANIFEST_NAME}", encode_output_manifest(member_manifest)
 

@@ -1,7 +1,7 @@
 """`partita verify`: checks an output directory against its manifest."""
 
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, BinaryIO
@@ -13,6 +13,7 @@ import xxhash
 from partita.model.errors import UsageError
 from partita.model.file_names import PARQUET_EXTENSION, TEXT_CODECS, TEXT_EXTENSIONS, get_extension
 from partita.model.job import ManifestFile
+from partita.model.plan import CsvFraming
 from partita.model.record import Record
 from partita.storage.interface import translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
@@ -35,12 +36,13 @@ class VerificationReport(Record, frozen=True):
 
 @translate_storage_errors()
 def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner | None = None) -> VerificationReport:
-    """Check every file's size and checksum, the row counts except CSV's, and that a glob matches no other data file."""
+    """Check every file's size and checksum, the row counts, and that a glob matches no other data file."""
     storage = PosixStorage(output_path)
     manifest = read_output_manifest(storage, storage.directory)
     if manifest is None:
         raise UsageError(f"{storage.directory} is not a Partita output: it has no valid {OUTPUT_MANIFEST_NAME}")
-    file_problems = (run_checks or storage.run_parallel)(partial(verify_file, storage.directory), manifest.files)
+    check_file = partial(verify_file, storage.directory, csv_framings=manifest.csv_framings)
+    file_problems = (run_checks or storage.run_parallel)(check_file, manifest.files)
     problems = [
         f"{file.path}: {problem}" for file, problem in zip(manifest.files, file_problems, strict=True) if problem
     ]
@@ -59,7 +61,9 @@ def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner |
     return VerificationReport(manifest.job_id, len(manifest.files), size_bytes, row_count, tuple(problems))
 
 
-def verify_file(directory: str, expected: ManifestFile) -> str | None:
+def verify_file(
+    directory: str, expected: ManifestFile, csv_framings: Mapping[str, CsvFraming] | None = None
+) -> str | None:
     try:
         with open_uncached(os.path.join(directory, expected.path)) as file:
             size_bytes = os.fstat(file.fileno()).st_size
@@ -70,7 +74,7 @@ def verify_file(directory: str, expected: ManifestFile) -> str | None:
                 hasher.update(block)
             if hasher.hexdigest() != expected.checksum:
                 return f"has checksum {hasher.hexdigest()}, expected {expected.checksum}"
-            row_count = _count_rows(file, expected.path)
+            row_count = _count_rows(file, expected.path, csv_framings or {})
     except FileNotFoundError:
         return "missing"
     except pa.ArrowInvalid as error:
@@ -78,15 +82,33 @@ def verify_file(directory: str, expected: ManifestFile) -> str | None:
     return None if row_count in (None, expected.row_count) else f"has {row_count} rows, expected {expected.row_count}"
 
 
-def _count_rows(file: BinaryIO, path: str) -> int | None:
-    """Returns None for CSV, whose values may hold line breaks and whose dialect the manifest does not record."""
-    row_count: int | None = None
+def _count_rows(file: BinaryIO, path: str, csv_framings: Mapping[str, CsvFraming]) -> int | None:
+    """Returns None for a CSV file without a framing."""
     if not path.endswith(TEXT_EXTENSIONS):
-        row_count = pq.read_metadata(file).num_rows
-    for codec in (codec for codec in TEXT_CODECS if path.endswith(get_extension("json", codec))):
-        file.seek(0)
-        stream = pa.input_stream(file, compression=None if codec == "uncompressed" else codec)
-        row_count = sum(block.count(b"\n") for block in iter(partial(stream.read, _READ_SIZE_BYTES), b""))
+        return int(pq.read_metadata(file).num_rows)
+    file.seek(0)
+    codecs = (c for c in TEXT_CODECS if path.endswith((get_extension("json", c), get_extension("csv", c))))
+    codec = next(codecs)
+    stream = pa.input_stream(file, compression=None if codec == "uncompressed" else codec)
+    blocks = iter(partial(stream.read, _READ_SIZE_BYTES), b"")
+    if path.endswith(get_extension("json", codec)):
+        return sum(block.count(b"\n") for block in blocks)
+    framing = next((framing for prefix, framing in csv_framings.items() if path.startswith(prefix)), None)
+    return _count_csv_rows(blocks, framing) if framing else None
+
+
+def _count_csv_rows(blocks: Iterable[bytes], framing: CsvFraming) -> int:
+    """Counts the terminators outside quotes. A value without quotes holds no quote, and no quote follows it."""
+    quote, escape, terminator = framing.quote.encode(), framing.escape.encode(), framing.terminator.encode()
+    row_count, is_quoted, tail = -framing.has_header, False, b""
+    for block in blocks:
+        data = tail + block
+        if escape != quote:
+            data = data.replace(escape * 2, b"").replace(escape + quote, b"")
+            tail = escape * data.endswith(escape)
+        parts = data.split(quote)
+        row_count += sum(part.count(terminator) for part in parts[is_quoted::2])
+        is_quoted ^= len(parts) % 2 == 0
     return row_count
 
 

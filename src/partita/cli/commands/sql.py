@@ -19,7 +19,9 @@ _NON_ASCII = re.compile(r"[^ -~]+")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("query", metavar="QUERY", help="a SELECT, after any other statements of a script; - for stdin")
+    parser.add_argument(
+        "query", metavar="QUERY", help="a SELECT or DESCRIBE, after any other statements of a script; - for stdin"
+    )
     options.add_storage_option(parser, is_required=False)
     options.add_definition_options(parser)
     parser.add_argument(
@@ -43,7 +45,7 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
             from partita.api.job import JobCancelledError, JobFailedError, JobLauncher
             from partita.cli.progress import open_progress_display
             from partita.client.request import JobRequest
-            from partita.duckdb_adapter.query_scripts import format_query_script
+            from partita.duckdb_adapter.query_scripts import ends_with_describe, format_query_script
             from partita.model.settings import JobSettings
 
         text, functions = options.apply_definitions(
@@ -72,6 +74,9 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
             print_message(f"warning: skipped the input file {path}: {defect}")
         if error_count := result.status.function_error_count:
             print_message(f"warning: {error_count:,} function calls failed and returned NULL")
+        if ends_with_describe(text):
+            result = result.describe_columns()
+            max_rows = arguments.max_rows or result.row_count
         if arguments.json:
             _print_json_array(result.read_lines())
         else:

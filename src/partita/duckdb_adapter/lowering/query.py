@@ -59,6 +59,7 @@ from partita.ir.operators import (
     build_empty,
     extend_operator,
     map_children,
+    measure_depth,
     walk_operators,
 )
 from partita.ir.positions import add_row_id, add_source_order
@@ -67,6 +68,7 @@ from partita.ir.sharing import has_free_domain, list_open_recursion_ids, share_o
 from partita.ir.statements import label_operators
 from partita.ir.types import BIGINT, DOUBLE, ArrayType, DataType, ListType, get_fixed_width
 from partita.ir.widths import estimate_element_width
+from partita.model import thresholds
 from partita.model.errors import UnsupportedQueryError
 from partita.model.functions import SINGLE_ROW_SUFFIX
 from partita.model.identifiers import fold_case
@@ -90,7 +92,8 @@ def lower_table_queries(
             context.notes.append(f"{query.label} does not run, because no output depends on it")
             continue
         relation = _lower_statement(query, relations, reader, context)
-        if reference_counts[index] > 1 and not should_recompute(relation.operator):
+        is_deep = measure_depth(relation.operator) > thresholds.MAX_TABLE_DEPTH
+        if is_deep or (reference_counts[index] > 1 and not should_recompute(relation.operator)):
             relation = replace(relation, operator=share_operator(relation.operator, context))
         relations[index] = relation
     return relations

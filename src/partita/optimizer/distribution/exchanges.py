@@ -1,7 +1,8 @@
 """Puts a Shuffle below each operator whose input does not have the distribution that it needs."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
+from itertools import chain
 
 from partita.duckdb_adapter.aggregate_states import is_decomposable
 from partita.ir.context import PlanContext
@@ -54,11 +55,11 @@ def insert_all_exchanges(root: Operator, context: PlanContext) -> Operator:
 def insert_shared_exchanges(root: Operator, context: PlanContext) -> None:
     """Makes each shared subplan end in the Shuffle that its readers read."""
     shared_ids = list_shared_ids(root, context)
-    for index, shared_id in enumerate(shared_ids):
+    requested_keys = _find_requested_keys([root, *(context.shared[shared_id] for shared_id in shared_ids)])
+    for shared_id in shared_ids:
         operator = insert_exchanges(context.shared[shared_id], context)
         provided = derive_distribution(operator, context)
-        readers = [root, *(context.shared[reader_id] for reader_id in shared_ids[index + 1 :])]
-        keys = next((keys for reader in readers for keys in _find_requested_keys(reader, shared_id)), None)
+        keys = requested_keys.get(shared_id)
         if shared_id in context.merged_ids and estimate_width(operator.attributes) < thresholds.WIDE_VALUE_BYTES:
             # The scheduler divides one routing key by files, and each reader aggregates before its own exchange.
             operator, key = context.define_attribute(operator, _CONSTANT_KEY_NAME, TRUE)
@@ -200,7 +201,11 @@ def _hash_rows_with_null_keys(
 
 
 def _place_join(join: Join, context: PlanContext) -> Join:
-    if join.is_symmetric and estimate_bytes(join.left, context) < estimate_bytes(join.right, context):
+    if (
+        join.is_symmetric
+        and not join.is_fetch
+        and estimate_bytes(join.left, context) < estimate_bytes(join.right, context)
+    ):
         join = _swap_sides(join)
     left, right = (derive_distribution(child, context) for child in join.children)
     if left.is_single and right.is_single:
@@ -265,24 +270,26 @@ def should_broadcast(join: Join, context: PlanContext) -> bool:
     return size_bytes <= min(DEFAULT_BROADCAST_LIMIT_BYTES, saved_bytes)
 
 
-def _find_requested_keys(root: Operator, shared_id: int) -> Iterator[tuple[Attribute, ...]]:
-    """Yields the keys, as attributes of a shared subplan, on which operators directly above its readers partition."""
-    for operator in walk_operators(root):
-        requests: list[tuple[Operator, tuple[Attribute, ...]]] = []
+def _find_requested_keys(subplans: Sequence[Operator]) -> dict[int, tuple[Attribute, ...]]:
+    """Returns, by shared subplan, its attributes on which the first operator directly above a reader partitions.
+
+    A join with is_fetch has priority, because its left side holds the wide values.
+    """
+    requested_keys: dict[int, tuple[Attribute, ...]] = {}
+    for operator in chain.from_iterable(map(walk_operators, subplans)):
+        requests: list[tuple[Operator, tuple[Attribute, ...], bool]] = []
         if isinstance(operator, Aggregate | Window | TopK):
-            requests = [(operator.child, operator.keys)]
+            requests = [(operator.child, operator.keys, False)]
         elif isinstance(operator, Join):
             requests = [
-                (operator.left, tuple(k.left for k in operator.keys)),
-                (operator.right, tuple(k.right for k in operator.keys)),
+                (operator.left, tuple(k.left for k in operator.keys), operator.is_fetch),
+                (operator.right, tuple(k.right for k in operator.keys), False),
             ]
-        for child, keys in requests:
+        for child, keys, has_priority in requests:
             while isinstance(child, Filter | Project):
                 child = child.child
-            if (
-                isinstance(child, SharedScan)
-                and child.shared_id == shared_id
-                and keys
-                and set(keys) <= set(child.outputs)
-            ):
-                yield tuple(child.origins[child.outputs.index(key)] for key in keys)
+            if not isinstance(child, SharedScan) or not keys or not set(keys) <= set(child.outputs):
+                continue
+            if has_priority or child.shared_id not in requested_keys:
+                requested_keys[child.shared_id] = tuple(child.origins[child.outputs.index(key)] for key in keys)
+    return requested_keys

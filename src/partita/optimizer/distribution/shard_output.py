@@ -4,9 +4,23 @@ from dataclasses import replace
 
 from partita.ir.context import PlanContext
 from partita.ir.expressions import SortKey, build_formula, build_integer
-from partita.ir.operators import Operator, Output, Shuffle
+from partita.ir.operators import Aggregate, Join, Operator, Output, Scan, Shuffle, TopK, Window
 from partita.ir.positions import add_row_id
+from partita.ir.recursion import Recursion
+from partita.ir.sharing import walk_plan
 from partita.ir.types import UBIGINT, UINTEGER
+from partita.model.plan import is_table_label
+
+
+def combines_input_rows(root: Operator, context: PlanContext) -> bool:
+    """Whether the COPY may leave ties open among rows that come from no table. root is the plan before any rule."""
+    return any(
+        isinstance(node, Scan) and not is_table_label(node.label)
+        for operator in walk_plan(root, context)
+        if isinstance(operator, Aggregate | TopK | Window | Recursion)
+        or (isinstance(operator, Join) and operator.asof_condition)
+        for node in walk_plan(operator, context)
+    )
 
 
 def order_sharded_output(root: Operator, context: PlanContext) -> Operator:

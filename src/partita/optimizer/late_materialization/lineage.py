@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, replace
+from typing import Literal as TypeLiteral
 
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
@@ -15,16 +16,34 @@ from partita.ir.expressions import (
     substitute_attributes,
     walk_expression,
 )
-from partita.ir.operators import Fetch, Filter, Operator, Project, Scan, SharedScan, UnionAll, extend_operator
-from partita.ir.positions import add_scan_position
-from partita.ir.sharing import calls_python, copy_operator, share_operator
+from partita.ir.operators import (
+    Fetch,
+    Filter,
+    Join,
+    JoinKey,
+    Operator,
+    Project,
+    Scan,
+    SharedScan,
+    UnionAll,
+    extend_operator,
+    measure_depth,
+)
+from partita.ir.positions import add_row_id, add_scan_position
+from partita.ir.sharing import calls_python, copy_operator, list_open_recursion_ids, share_operator
 from partita.ir.types import INTEGER, ScalarType, contains_type
+from partita.ir.uniqueness import is_unique
 from partita.ir.widths import estimate_input_width
 from partita.model import thresholds
 from partita.model.plan import ROW_GROUP_ID_COLUMN, is_table_label
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.fingerprints import is_repeatable
-from partita.optimizer.late_materialization.row_flow import list_row_inputs, read_shared_attribute, replace_row_input
+from partita.optimizer.late_materialization.row_flow import (
+    is_row_wise,
+    list_row_inputs,
+    read_shared_attribute,
+    replace_row_input,
+)
 
 
 @dataclass(frozen=True)
@@ -35,14 +54,25 @@ class Lineage:
     derived: Set[Attribute]
     """The attributes that the recipes compute."""
     recipes: tuple[Operator, ...]
-    """Projections over a Scan, one for each branch of a union. They may read attributes that are not derived."""
+    """Projections over a Scan or a SharedScan with row ids, one for each branch of a union.
+
+    They may read attributes that are not derived.
+    """
     branch: Attribute | None = None
     """With several recipes: the index of each row's recipe."""
 
 
-def trace_lineage(operator: Operator, context: PlanContext) -> Lineage | None:
-    """Follows the widest input of each join, through shared subplans and unions, down to Parquet sources."""
-    return _Tracer(context).trace_operator(operator, frozenset())
+Origin = TypeLiteral["source", "new_exchange", "shared_subplan"]
+
+
+def trace_lineage(operator: Operator, context: PlanContext, origin: Origin = "source") -> Lineage | None:
+    """Follows the widest input of each join, through shared subplans and unions, down to Parquet sources.
+
+    With "new_exchange", it ends at the last operator that computes a wide value or reads one from another format. That
+    operator becomes a shared subplan, and the positions are its row ids. With "shared_subplan", it ends at the first
+    existing one after that operator.
+    """
+    return _Tracer(context, origin).trace_operator(operator, frozenset())
 
 
 def fetch_derived_attributes(lineage: Lineage, context: PlanContext) -> Operator:
@@ -82,6 +112,8 @@ def _are_recipes_equal(lineage: Lineage) -> bool:
 def _apply_recipe(recipe: Operator, rows: Operator, position: Attribute) -> Operator:
     if isinstance(recipe, Scan):
         return Fetch(rows, position, recipe.outputs, recipe.source_index, recipe.source)
+    if isinstance(recipe, SharedScan):
+        return Join(recipe, rows, "inner", keys=(JoinKey(recipe.outputs[-1], position),), is_fetch=True)
     assert isinstance(recipe, Project)
     return extend_operator(_apply_recipe(recipe.child, rows, position), recipe.definitions)
 
@@ -89,12 +121,23 @@ def _apply_recipe(recipe: Operator, rows: Operator, position: Attribute) -> Oper
 @dataclass(frozen=True)
 class _Tracer:
     context: PlanContext
+    origin: Origin
     is_self_contained: bool = False
     """The recipes may read only derived attributes."""
 
     def trace_operator(self, operator: Operator, used: Set[Attribute]) -> Lineage | None:
         """used holds the attributes that decide on rows above operator, and so are computed before the fetch."""
         match operator:
+            case _ if self.origin != "source" and self._creates_wide_value(operator):
+                return (
+                    self._store_rows(operator)
+                    if self.origin == "new_exchange" or isinstance(operator, SharedScan)
+                    else None
+                )
+            case Join(is_fetch=True, left=SharedScan() as stored_rows) if self.origin != "source":
+                return self._start_stored_lineage(operator, stored_rows, operator.keys[0].right, operator.keys[0].left)
+            case Scan() | Fetch() | UnionAll() if self.origin != "source":
+                return None
             case Scan() if operator.source.has_row_groups:
                 scan, position = add_scan_position(operator, self.context)
                 stored = tuple(a for a in scan.outputs if a != position and a.name != ROW_GROUP_ID_COLUMN)
@@ -104,7 +147,8 @@ class _Tracer:
             case Project():
                 return self._trace_projection(operator, used)
             case SharedScan():
-                return self._trace_shared_scan(operator, used)
+                lineage = self._trace_shared_scan(operator, used)
+                return lineage or (self._store_rows(operator) if self.origin == "shared_subplan" else None)
             case UnionAll():
                 return self._trace_union(operator, used)
         lineages = [
@@ -113,6 +157,49 @@ class _Tracer:
             if (lineage := self.trace_operator(child, used | find_attributes(*operator.operands)))
         ]
         return max(lineages, key=lambda item: estimate_width(item.derived & {*operator.attributes}), default=None)
+
+    def _creates_wide_value(self, operator: Operator) -> bool:
+        """Whether operator, or an operator before it without an exchange in between, gives it a new wide attribute."""
+        if isinstance(operator, SharedScan):
+            operator = self.context.shared[operator.shared_id]
+        wide = {attribute for attribute in operator.attributes if attribute.width >= thresholds.WIDE_VALUE_BYTES}
+        while is_row_wise(operator):
+            if isinstance(operator, Project):
+                values = {operator.definitions.get(attribute, attribute) for attribute in wide}
+                wide = {value for value in values if isinstance(value, Attribute)}
+                if wide != values:
+                    return True
+            if not wide <= set((operator := operator.children[0]).attributes):
+                return True
+        if isinstance(operator, Scan):
+            return bool(wide) and not operator.source.has_row_groups
+        inputs = {attribute for child in list_row_inputs(operator) for attribute in child.attributes}
+        return not isinstance(operator, Fetch | SharedScan) and not wide <= inputs
+
+    def _store_rows(self, operator: Operator) -> Lineage | None:
+        context = self.context
+        if not has_wide_attribute(operator) or is_unique(operator, set(), context) or list_open_recursion_ids(operator, context):
+            return None
+        if not isinstance(operator, SharedScan):
+            definition, copies = copy_operator(operator, context)
+            origins = tuple(copies[attribute] for attribute in operator.attributes)
+            operator = SharedScan(operator.attributes, share_operator(definition, context).shared_id, origins)
+        if (row_id := context.row_ids.get(operator.shared_id)) not in context.shared[operator.shared_id].attributes:
+            context.shared[operator.shared_id], row_id = add_row_id(context.shared[operator.shared_id], context)
+            context.row_ids[operator.shared_id] = row_id
+        scan, position = read_shared_attribute(operator, row_id, context)
+        return self._start_stored_lineage(scan, scan, position, position)
+
+    def _start_stored_lineage(
+        self, rows: Operator, scan: SharedScan, position: Attribute, row_id: Attribute
+    ) -> Lineage:
+        """row_id is the output of scan that equals position."""
+        origins = dict(zip(scan.outputs, scan.origins, strict=True))
+        stored = {a: origin for a, origin in origins.items() if a != row_id and a.width > thresholds.NARROW_VALUE_BYTES}
+        outputs = (*stored, self.context.copy_attribute(row_id))
+        return Lineage(
+            rows, position, stored.keys(), (SharedScan(outputs, scan.shared_id, (*stored.values(), origins[row_id])),)
+        )
 
     def _trace_projection(self, project: Project, used: Set[Attribute]) -> Lineage | None:
         used_inputs = find_attributes(*(value for result, value in project.definitions.items() if result in used))
@@ -150,6 +237,8 @@ class _Tracer:
         used_origins = {origin for output, origin in origins.items() if output in used}
         if not (lineage := replace(self, is_self_contained=True).trace_operator(operator, used_origins)):
             return None
+        if max(map(measure_depth, lineage.recipes)) > thresholds.MAX_TABLE_DEPTH:
+            return None
         derived = {output: origin for output, origin in origins.items() if origin in lineage.derived}
         recipes = tuple(
             Project(recipe, tuple(derived), {output: copies[origin] for output, origin in derived.items()})
@@ -186,6 +275,10 @@ class _Tracer:
             tuple(extend_operator(r.child, {a: v for a, v in r.definitions.items() if a in derived}) for r in recipes),
             branch,
         )
+
+
+def has_wide_attribute(operator: Operator) -> bool:
+    return any(attribute.width >= thresholds.WIDE_VALUE_BYTES for attribute in operator.attributes)
 
 
 def _calls_python_in_table(value: Expression) -> bool:

@@ -93,7 +93,7 @@ def measure_narrow_filters(root: Operator, context: PlanContext, source_limit_by
 
 
 def _should_measure(root: Operator, context: PlanContext) -> bool:
-    if context.settings.shard_count:  # A timing or a timeout must not change the plan, which decides their ties.
+    if context.has_fixed_plan:
         return False
     operators = list(walk_plan(root, context))
     scanned_bytes = sum(estimate_bytes(node, context) for node in operators if isinstance(node, Scan))
