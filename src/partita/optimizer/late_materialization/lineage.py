@@ -178,7 +178,11 @@ class _Tracer:
 
     def _store_rows(self, operator: Operator) -> Lineage | None:
         context = self.context
-        if not has_wide_attribute(operator) or is_unique(operator, set(), context) or list_open_recursion_ids(operator, context):
+        if (
+            not has_wide_attribute(operator)
+            or is_unique(operator, set(), context)
+            or list_open_recursion_ids(operator, context)
+        ):
             return None
         if not isinstance(operator, SharedScan):
             definition, copies = copy_operator(operator, context)
