@@ -141,3 +141,41 @@ def test_stage_is_charged_the_memory_of_its_own_functions(cluster: FakeCluster):
         for name in ("stage0", "stage1")
     ]
     assert charges == [{(0, 1)}, {(1 << 30, 2)}]
+
+
+GPU_SCORE = replace(QUALITY_SCORE, name="score", resources=(("gpu", 2),))
+
+
+def add_gpu_worker(cluster: FakeCluster, slot_count: int, gpu_count: int) -> None:
+    cluster.add_worker("gpu", slot_count)
+    cluster.send_event(
+        events.EnvironmentChanged("gpu", Environment({PYTHON_NAME: "3.11"}, resources={"gpu": gpu_count}))
+    )
+
+
+def test_running_tasks_never_exceed_the_units(cluster: FakeCluster):
+    add_gpu_worker(cluster, slot_count=8, gpu_count=5)
+    running_counts = set()
+
+    def finish_attempt(start: StartAttempt) -> None:
+        running_counts.add(len(cluster.list_running("stage1")))
+        cluster.finish_attempt(start)
+
+    for job_id in ("job", "other"):
+        cluster.submit_job(build_plan((), ("score",), (), functions=(GPU_SCORE,)), job_id)
+    for job_id in ("job", "other"):
+        cluster.run_to_commit(job_id, end_attempt=finish_attempt)
+    assert max(running_counts) == 2
+    assert list_worker_ids(cluster, "stage1") == {"gpu"}
+
+
+def test_preemption_frees_units_and_not_only_slots(cluster: FakeCluster):
+    add_gpu_worker(cluster, slot_count=4, gpu_count=2)
+    plan = build_plan(("score",), functions=(GPU_SCORE,))
+    cluster.submit_job(plan, "low", file_count=64)
+    holder = cluster.run_to_set("stage0")
+    cluster.submit_job(plan, priority=3)
+    while snapshots := cluster.list_running("snapshot0"):
+        cluster.finish_attempt(snapshots[0])
+    cluster.advance_time(0.5)
+    assert [stop.attempt_id for stop in cluster.list_commands(StopAttempt)] == [holder.assignment.attempt.attempt_id]

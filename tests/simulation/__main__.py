@@ -30,6 +30,7 @@ def main() -> int:
     parser.add_argument("--state", action="store_true", help="simulate jobs that share retained runs")
     parser.add_argument("--groups", action="store_true", help="scans and merges run as groups")
     parser.add_argument("--prefixes", action="store_true", help="let attempts commit prefixes")
+    parser.add_argument("--functions", action="store_true", help="stages call functions that need resources")
     parser.add_argument("--earlier-release", action="store_true", help="simulate jobs without a request digest")
     parser.add_argument("--replay", type=int, metavar="SEED")
     arguments = parser.parse_args()
@@ -41,6 +42,7 @@ def main() -> int:
         has_digests=not arguments.earlier_release,
         has_prefixes=arguments.prefixes,
         has_groups=arguments.groups,
+        has_functions=arguments.functions,
     )
     if arguments.replay is not None:
         result = run_configured_seed(arguments.replay, is_verbose=True)

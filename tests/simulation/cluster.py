@@ -14,7 +14,7 @@ from tests.simulation.faulty_storage import STORAGE_DIRECTORY
 from tests.simulation.file_system import Directory
 from tests.simulation.kernel import Violation
 from tests.simulation.nodes import Driver, Worker
-from tests.simulation.workloads import ROW_BYTES, SourceData, generate_workload
+from tests.simulation.workloads import ROW_BYTES, SourceData, add_functions, generate_workload
 from tests.simulation.world import OUTPUT_DIRECTORY, SimulatedJob, World
 
 _RESTART_SECONDS = 1.0
@@ -48,6 +48,7 @@ class Cluster:
         """Define a job without submitting it."""
         random, job_id = self.world.random, job_id or f"job{len(self.world.jobs)}"
         workload = generate_workload(random, f"{OUTPUT_DIRECTORY}/{output_name}", shape, sources)
+        workload = add_functions(workload) if self.world.has_functions else workload
         settings = JobSettings(
             bucket_count=random.choice([None, *(item.bucket_count for item in workload.planned_job.plan.exchanges)]),
             task_size_bytes=random.choice([None, ROW_BYTES]),

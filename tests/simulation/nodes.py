@@ -12,6 +12,7 @@ from partita.model.assignment import Assignment, Attempt, AttemptFailure
 from partita.model.errors import BadFileError, IntermediateFileError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import EpochRecord, TaskManifest, TaskRecord
 from partita.model.plan import FALLBACK_PREFIX
+from partita.model.requirements import PYTHON_NAME, PYTHON_VERSION, Environment
 from partita.model.task import GroupCleanup, GroupTask, MergeTask, TaskResult
 from partita.scheduler import commands, events
 from partita.scheduler.graph.task_builder import list_intermediate_files
@@ -184,6 +185,7 @@ class Worker:
         self._checker = checker
         self._find_driver = find_driver
         self._slot_count = world.random.choice([1, 2, 4, 4, 4, 6] if world.has_groups else [1, 2, 4])
+        self._unit_count = world.random.choice([1, 2]) if world.has_functions else 0
         self.attempts: dict[str, tuple[Attempt, Process]] = {}
         self._queue = AssignmentQueue(self._start_attempt)
         self.prefix_attempt_ids: set[str] = set()
@@ -197,6 +199,11 @@ class Worker:
         attempt = assignment.attempt
         executor = Process(attempt.attempt_id, parent=self.process)
         self.attempts[attempt.attempt_id] = attempt, executor
+        self._world.counters["resource attempt"] += bool(attempt.resources)
+        if sum(bool(other.resources) for other, _ in self.attempts.values()) > self._unit_count:
+            self._report_failure(attempt.attempt_id, AttemptFailure("aborted", "no unit is free"))
+            self._world.counters["refused resource attempt"] += 1
+            return
         self._world.kernel.start_thread(executor, lambda: self._run_attempt(assignment))
 
     def _return_assignments(self, attempt_ids: Iterable[str]) -> None:
@@ -260,6 +267,9 @@ class Worker:
         driver.handle_event(
             events.WorkerJoined(self.worker_id, "host", self._slot_count, 64 * ROW_BYTES, attempts, queue)
         )
+        if self._unit_count:
+            environment = Environment({PYTHON_NAME: PYTHON_VERSION}, resources={"gpu": self._unit_count})
+            self.connection.send_event(events.EnvironmentChanged(self.worker_id, environment))
         while self._unsent_reports:
             self.connection.send_event(self._unsent_reports.pop(0))
 

@@ -48,9 +48,11 @@ def run_schedule(
     has_digests: bool = True,
     has_prefixes: bool = False,
     has_groups: bool = False,
+    has_functions: bool = False,
 ) -> ScheduleResult:
     with create_world(seed, is_verbose) as world:
         violation, world.has_request_digests = None, has_digests
+        world.has_functions = has_functions
         if has_prefixes:
             world.has_prefixes, world.config = True, replace(world.config, min_prefix_task_seconds=0.0)
         if has_groups:

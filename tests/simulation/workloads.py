@@ -8,6 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from partita.model.functions import PythonFunction
 from partita.model.plan import (
     ROUTING_KEY_COUNT,
     Column,
@@ -29,6 +30,7 @@ from partita.model.plan import (
     Stage,
     StageInput,
 )
+from partita.model.requirements import PYTHON_VERSION
 from partita.model.state import Retention
 from partita.model.task import SnapshotTask
 
@@ -173,6 +175,15 @@ def generate_workload(
     )
     has_fallback = shape in ("payload", "broadcast") and len(pages) % 2
     return _add_fallback(workload, len(pages), bool(shared_sources)) if has_fallback and is_shape_drawn else workload
+
+
+def add_functions(workload: Workload) -> Workload:
+    """Makes every other stage call a function that needs one unit of the resource gpu."""
+    plan = workload.planned_job.plan
+    function = PythonFunction("score", "scalar", (), "BIGINT", b"", PYTHON_VERSION, resources=(("gpu", 1),))
+    stages = tuple(replace(stage, function_names=("score",) * (1 - i % 2)) for i, stage in enumerate(plan.stages))
+    plan = replace(plan, stages=stages, functions=(function,))
+    return dataclasses.replace(workload, planned_job=replace(workload.planned_job, plan=plan))
 
 
 def _add_fallback(workload: Workload, page_count: int, is_retained: bool) -> Workload:

@@ -50,6 +50,8 @@ class World:
         self.has_prefixes = False
         self.has_groups = False
         """Attempts commit a prefix when they are asked to, and at random."""
+        self.has_functions = False
+        """Every other stage calls a function that needs a unit of a resource."""
         self.jobs: dict[str, SimulatedJob] = {}
         self.removed_jobs: list[SimulatedJob] = []
         """Their ids have been used again."""

@@ -139,10 +139,12 @@ class Cluster:
         storage: Path | None = None,
         spill_directory: Path | None = None,
         environment: Mapping[str, str] | None = None,
+        resources: str | None = None,
     ) -> Node:
         """storage is the path under which this worker sees the storage directory."""
         arguments = (f"--slots={slot_count}", f"--task-memory={task_memory}")
         arguments += (f"--spill-directory={spill_directory or self.directory}",)
+        arguments += (f"--resource={resources}",) if resources else ()
         return self._start_node("worker", self.workers, arguments, crash_point, storage, environment or {})
 
     def submit_script(

@@ -113,7 +113,7 @@ class InProcessCluster:
         self._attempts: list[commands.StartAttempt] = []
         self._is_finished = False
         joins = [events.WorkerJoined(name, name, _SLOT_COUNT, DEFAULT_MEMORY_LIMIT_BYTES) for name in _WORKER_IDS]
-        environment = Environment(read_installed_versions())
+        environment = Environment(read_installed_versions(), resources={"gpu": 1})
         joins += [events.EnvironmentChanged(name, environment) for name in _WORKER_IDS]
         self._events = deque([*joins, events.JobChanged(self._job.store.job_id)])
 

@@ -34,7 +34,7 @@ def test_pool_survives_a_launch_without_a_free_descriptor(monkeypatch):
 
 
 def test_attempt_fails_if_its_executor_cannot_start(monkeypatch):
-    reports, assignment = [], Mock(attempt=Mock(slot_count=1), function_memory_bytes=0)
+    reports, assignment = [], Mock(attempt=Mock(resources=(), slot_count=1), function_memory_bytes=0)
     pool = ExecutorPool(Mock(), 1, 1 << 30, None, reports.append)
     monkeypatch.setattr("socket.socketpair", raise_emfile)
     pool.start_attempt("storage", "worker", assignment)
@@ -109,6 +109,6 @@ def test_executor_exit_is_reported_without_a_free_descriptor(monkeypatch):
     monkeypatch.setattr(pool, "_launch_executor", raise_emfile)
     monkeypatch.setattr("partita.worker.pool.AttemptMonitor", lambda *_: Mock(add_location=lambda failure: failure))
     monkeypatch.setattr("partita.worker.pool.read_oom_kill_count", raise_emfile)
-    pool.start_attempt("storage", "worker", Mock(attempt=Mock(slot_count=1), function_memory_bytes=0))
+    pool.start_attempt("storage", "worker", Mock(attempt=Mock(resources=(), slot_count=1), function_memory_bytes=0))
     asyncio.run(pool._receive_reports(executor))
     assert [report.failure.kind for report in reports] == ["crash"]

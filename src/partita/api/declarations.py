@@ -6,7 +6,17 @@ from typing import Any, TypeVar
 from partita.model.errors import UsageError
 
 OPTIONS_ATTRIBUTE = "partita_function_options"
-_OPTION_NAMES = ("kind", "files", "version", "timeout", "on_error", "max_error_share", "memory")
+_OPTION_NAMES = (
+    "kind",
+    "files",
+    "version",
+    "timeout",
+    "on_error",
+    "max_error_share",
+    "memory",
+    "resources",
+    "batch_size",
+)
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 

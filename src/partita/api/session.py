@@ -92,6 +92,8 @@ class Session:
         on_error: Literal["raise", "null"] = "raise",
         max_error_share: float = DEFAULT_MAX_ERROR_SHARE,
         memory: int | str | None = None,
+        resources: Mapping[str, int] | None = None,
+        batch_size: int | None = None,
         replace: bool = False,
     ) -> None:
         """Makes a deterministic Python function callable from SQL. The types default to its annotations.
@@ -104,6 +106,8 @@ class Session:
         JobStatus.function_error_count. Under that option or TRY, at most 10 calls plus max_error_share of all calls may
         fail in each task, on each worker and in the job.
         memory is what the function holds in each executor, such as its model.
+        resources, such as {"gpu": 1}, is what each task that calls it holds of a worker's `--resource` units.
+        batch_size limits the rows in one call of an Arrow function.
         """
         arguments = name, function, parameter_types, return_type, kind, files, version
         self._context.catalog.create_function(
@@ -113,6 +117,8 @@ class Session:
             on_error=on_error,
             memory=memory,
             max_error_share=max_error_share,
+            resources=resources,
+            batch_size=batch_size,
         )
 
     def submit(

@@ -42,13 +42,19 @@ class BackgroundCluster:
         self.options_path = self.node_directory / "start-options"
         """The options of the latest start, until the cluster is stopped."""
 
-    def start(self, size: ClusterSize, driver_arguments: Sequence[str]) -> ClusterStatus:
+    def start(
+        self, size: ClusterSize, driver_arguments: Sequence[str], first_worker_arguments: Sequence[str] = ()
+    ) -> ClusterStatus:
         """Starts the nodes that are not running, and waits until the driver has all workers."""
         self._storage.create_directory(self.node_directory.name)
         storage_arguments = ["--storage", self._storage.directory]
         commands = {"driver": build_module_command("partita.driver", [*storage_arguments, *driver_arguments])}
         for index in range(size.worker_count):
-            worker_arguments = [*storage_arguments, *size.format_worker_arguments()]
+            worker_arguments = [
+                *storage_arguments,
+                *size.format_worker_arguments(),
+                *(() if index else first_worker_arguments),
+            ]
             commands[f"worker{index}"] = build_module_command("partita.worker", worker_arguments)
         children = {}
         try:

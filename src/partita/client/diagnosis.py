@@ -13,6 +13,7 @@ from partita.client.discovery import open_storage
 from partita.control.client import DriverClient
 from partita.model.errors import PartitaError, UsageError
 from partita.model.record import Record
+from partita.model.status import count_resource_units
 from partita.model.units import format_size
 from partita.model.version import __version__
 from partita.storage import layout
@@ -48,6 +49,7 @@ def run_checks(storage_directory: str | None) -> list[Check]:
         ]
         if checks[-1].is_passed:
             checks.append(_run_check("workers", lambda: _check_workers(storage)))
+            checks.append(_run_check("jobs", lambda: _check_jobs(storage)))
     return checks
 
 
@@ -105,4 +107,13 @@ def _check_workers(storage: PosixStorage) -> str:
         raise UsageError("no worker is connected. Start one with `partita worker`, and check its log for a refusal.")
     if problems := [f"{each.worker_id} is {each.state}: {each.reason}" for each in workers if each.state != "active"]:
         raise UsageError(f"{len(problems)} of {len(workers)} workers take no tasks; {problems[0]}")
-    return f"{len(workers)} active, {sum(worker.slot_count for worker in workers)} slots"
+    resources = "".join(f", {name}={count}" for name, (_, count) in count_resource_units(workers).items())
+    return f"{len(workers)} active, {sum(worker.slot_count for worker in workers)} slots{resources}"
+
+
+def _check_jobs(storage: PosixStorage) -> str:
+    with DriverClient(storage) as client:
+        jobs = [job for job in client.get_cluster_status().jobs if job.state == "stalled"]
+    if jobs:
+        raise UsageError(f"{len(jobs)} stalled; job {jobs[0].job_id}: {jobs[0].stall_reason}")
+    return "none is stalled"

@@ -6,7 +6,7 @@ They start before the script is parsed, so that their imports overlap planning. 
 import os
 import subprocess
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import wait
 from contextlib import suppress
 from typing import NamedTuple, Self
@@ -15,6 +15,7 @@ from partita.client.errors import ClusterStartError
 from partita.control.spawn import start_module
 from partita.control.threads import start_daemon_call
 from partita.storage.directory_identity import DirectoryIdentity
+from partita.worker.resource_units import format_resource_arguments
 from partita.worker.resources import choose_slots
 
 _MAX_RESTART_COUNT = 3
@@ -62,6 +63,13 @@ class LocalCluster:
             self._storage_line = os.fsencode(f"{storage_directory}\0{identity.format_text()}\n")
             for node in self._nodes:
                 node.send_storage_directory(self._storage_line)
+
+    def offer_resources(self, counts: Mapping[str, int]) -> None:
+        """Replaces the first worker by one with these resources. Call it before serve_storage."""
+        node = self._nodes[0]
+        self._nodes[0] = _Node(node.role, [*node.arguments, *format_resource_arguments(counts)])
+        node.close_input()
+        node.wait_for_exit()
 
     def restart_exited_nodes(self) -> None:
         assert self._storage_line is not None

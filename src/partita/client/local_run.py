@@ -15,6 +15,7 @@ from partita.client.watchdog import call_unless_blocked
 from partita.control.threads import start_daemon_call
 from partita.model.errors import EarlierReleaseError, JobNotFoundError
 from partita.model.job import Failure
+from partita.model.requirements import collect_requirements
 from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.commit_directory import prepare_commit_directory
 from partita.storage.directory_identity import REPLACED_DIRECTORY_REASON
@@ -43,6 +44,8 @@ class LocalRun:
         """Returns None and sets final_status if an earlier run has applied the request."""
         request.check_append_has_job_id()
         script = parse_request(request)
+        if resources := collect_requirements(request.functions).resources:
+            self._cluster.offer_resources(dict(resources))
         self._requested_job_id = request.job_id
         local_storage = self._local_storage = LocalStorage(script.output_path)
         storage = local_storage.storage

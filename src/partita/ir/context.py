@@ -9,6 +9,7 @@ from partita.ir.expressions import AggregateCall, Attribute, Expression, WindowC
 from partita.ir.operators import Operator, extend_operator
 from partita.ir.types import BOOLEAN
 from partita.ir.widths import estimate_aggregate_width, estimate_value_width
+from partita.model.functions import PythonFunction
 from partita.model.plan import InputFile, Source
 from partita.model.settings import JobSettings
 
@@ -19,6 +20,8 @@ class PlanContext:
     engine: Engine
     batch_function_names: frozenset[str] = frozenset()
     """In lower case."""
+    functions: dict[str, PythonFunction] = field(default_factory=dict)
+    """By lower-case name."""
     function_identities: dict[str, str] = field(default_factory=dict)
     """For each Python function that maps a row to a value, by lower-case name: what changes with its results."""
     try_function_names: tuple[str, ...] = ()

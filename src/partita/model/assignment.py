@@ -3,6 +3,7 @@
 import math
 from typing import Literal
 
+from partita.model.functions import Resources
 from partita.model.record import Record
 from partita.model.task import Task
 
@@ -18,6 +19,8 @@ class Attempt(Record, frozen=True, array_like=True):
     slot_count: int = 1
     """The attempt occupies this many slots and may use the memory of all of them. A group runs a subtask on each."""
     submission_id: str = ""
+    resources: Resources = ()
+    """The attempt holds these too."""
 
 
 class QueueState(Record, frozen=True):

@@ -15,6 +15,8 @@ SINGLE_ROW_SUFFIX = "_single_row"
 POSITIONED_PREFIX = "__partita_positioned_"
 """Names the variant of a function that takes the row's source position before its other arguments."""
 DEFAULT_MAX_ERROR_SHARE = 0.1
+Resources = tuple[tuple[str, int], ...]
+"""Sorted pairs of a resource's name, such as "gpu", and a number of its units."""
 
 
 class FunctionFile(Record, frozen=True):
@@ -55,6 +57,10 @@ class PythonFunction(Record, frozen=True):
     """The installed distributions that the function uses: normalized name to version, sorted by name."""
     missing_modules: tuple[str, ...] = ()
     """The top-level modules that it may import and the submitter lacks. The first task fixes their versions."""
+    resources: Resources = ()
+    """What each task that calls it holds."""
+    batch_size: int = 0
+    """The most rows in one call of an Arrow function. 0 for DuckDB's vector size."""
 
     @property
     def identity(self) -> str:
@@ -64,10 +70,15 @@ class PythonFunction(Record, frozen=True):
         return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(portable))
 
     @property
+    def result_identity(self) -> str:
+        """Omits the options that change no result."""
+        return replace(self, memory_bytes=0, max_error_share=0.0, resources=(), batch_size=0).identity
+
+    @property
     def reuse_identity(self) -> str | None:
         """Equal if a later job may reuse the function's results. None if no job may."""
         is_reusable = self.version and self.on_error == "raise"
-        return replace(self, memory_bytes=0, max_error_share=0.0).identity if is_reusable else None
+        return self.result_identity if is_reusable else None
 
     @property
     def file_directory(self) -> str:

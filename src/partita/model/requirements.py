@@ -2,14 +2,16 @@
 
 import re
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
-from partita.model.functions import PythonFunction
+from partita.model.errors import UsageError
+from partita.model.functions import PythonFunction, Resources
 from partita.model.record import Record
 
 PYTHON_NAME = "Python"
 """Names the interpreter among the packages. No normalized package name has a capital letter."""
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
+_MAX_UNIT_COUNT = 4096
 
 
 class Environment(Record, frozen=True):
@@ -19,15 +21,22 @@ class Environment(Record, frozen=True):
     """By normalized package name or PYTHON_NAME."""
     outdated_names: frozenset[str] = frozenset()
     """Packages that executors import at their start, and that have been replaced on disk since."""
+    resources: dict[str, int] = {}
+    """The number of units of each named resource."""
 
 
 class Requirements(Record, frozen=True, cache_hash=True):
     versions: tuple[tuple[str, str], ...] = ()
     """Sorted pairs of a key of Environment.versions and its value."""
+    resources: Resources = ()
 
     def list_unmet(self, environment: Environment) -> list[str]:
         """Returns a description of each requirement that environment does not meet."""
-        unmet = []
+        unmet = [
+            f"the resource {name}={count} (it has {environment.resources.get(name, 'none')})"
+            for name, count in self.resources
+            if environment.resources.get(name, 0) < count
+        ]
         for name, version in self.versions:
             if (installed_version := environment.versions.get(name)) != version:
                 unmet.append(f"{name} {version} (it has {installed_version or 'none'})")
@@ -37,10 +46,23 @@ class Requirements(Record, frozen=True, cache_hash=True):
 
 
 def collect_requirements(functions: Iterable[PythonFunction]) -> Requirements:
+    """A task calls one function at a time, so its functions share their units."""
     versions: set[tuple[str, str]] = set()
+    resources: set[tuple[str, int]] = set()
     for function in functions:
         versions |= {(PYTHON_NAME, function.python_version), *function.package_versions.items()}
-    return Requirements(tuple(sorted(versions)))
+        resources.update(function.resources)
+    return Requirements(tuple(sorted(versions)), tuple(dict(sorted(resources)).items()))
+
+
+def check_resources(resources: Mapping[str, int]) -> Resources:
+    """Raises UsageError for an invalid name or count."""
+    for name, count in resources.items():
+        if not (isinstance(name, str) and re.fullmatch(r"[a-z][a-z0-9_]{0,63}", name)):
+            raise UsageError(f"the resource name {name!r} must start with a-z, and have up to 64 of a-z, 0-9 and _")
+        if type(count) is not int or not 0 < count <= _MAX_UNIT_COUNT:
+            raise UsageError(f"the count of {name} is {count!r}: it must be an integer from 1 to {_MAX_UNIT_COUNT}")
+    return tuple(sorted(resources.items()))
 
 
 def normalize_package_name(name: str) -> str:

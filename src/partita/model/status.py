@@ -3,6 +3,7 @@
 Times named *_at are Unix times. Every collection is bounded, whatever the number of tasks.
 """
 
+from collections.abc import Sequence
 from typing import Literal
 
 from partita.model.ledger import StepStatus
@@ -206,3 +207,14 @@ class WorkerStatus(Record, frozen=True):
     lost_at: float | None = None
     lag_seconds: float = 0.0
     """The age of busy_slot_count if the driver is behind the worker's messages, and otherwise 0."""
+    resources: dict[str, int] = {}
+    busy_resources: dict[str, int] = {}
+    """These two count units, by the resource's name."""
+
+
+def count_resource_units(workers: Sequence[WorkerStatus]) -> dict[str, tuple[int, int]]:
+    """Returns the number of busy units and of all units, by the resource's name."""
+    return {
+        name: (sum(w.busy_resources.get(name, 0) for w in workers), sum(w.resources.get(name, 0) for w in workers))
+        for name in sorted({name for worker in workers for name in worker.resources})
+    }

@@ -129,3 +129,5 @@ MAX_DRIVER_CHECKED_FILE_COUNT = 2000
 """If a table version keeps more files, tasks check them. One mount needs a second for this many."""
 MAX_REPLAYED_LOG_BYTES = 8 << 20
 """A Delta table gets a checkpoint once the entries since the last one are larger."""
+MIN_RESOURCE_TASK_BYTES = 4 << 10
+"""A function that needs a resource is assumed to be slow, so even a small input is divided among the units."""

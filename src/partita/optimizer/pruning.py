@@ -79,7 +79,8 @@ def _drop_results(operator: Operator, required: set[Attribute]) -> Operator:
             return _drop_results(operator.right, required)
         case Fetch():
             fetched = _keep_attributes(operator.fetched, required)
-            return replace(operator, fetched=fetched) if fetched else _drop_results(operator.child, required)
+            rows = operator.child.child if isinstance(operator.child, Shuffle) else operator.child
+            return replace(operator, fetched=fetched) if fetched else _drop_results(rows, required)
         case Unnest():
             elements = {attribute for attribute in operator.lists if attribute.name != ORDINAL_NAME}
             return replace(operator, lists=_keep_items(operator.lists, required | elements))

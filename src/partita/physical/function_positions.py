@@ -26,7 +26,7 @@ def pass_positions_to_functions(root: Operator, context: PlanContext) -> Operato
     def rewrite_operator(operator: Operator) -> Operator:
         if not isinstance(operator, Project | Filter | Unnest | Aggregate) or not calls_python(operator):
             return operator
-        if (traced := _expose_position(operator.child, context)) is None:
+        if (traced := expose_position(operator.child, context)) is None:
             return operator
         child, position = traced
 
@@ -44,7 +44,7 @@ def pass_positions_to_functions(root: Operator, context: PlanContext) -> Operato
     return transform_bottom_up(root, rewrite_operator)
 
 
-def _expose_position(operator: Operator, context: PlanContext) -> tuple[Operator, Attribute] | None:
+def expose_position(operator: Operator, context: PlanContext) -> tuple[Operator, Attribute] | None:
     match operator:
         case Scan(bucket_keys=()):  # A stage may read several bucketed sources, whose positions overlap.
             return add_scan_position(operator, context)
@@ -53,7 +53,7 @@ def _expose_position(operator: Operator, context: PlanContext) -> tuple[Operator
         case Unnest() if context.batch_function_names:  # All results of a batch have the position of its first row.
             return None
         case Project() | Filter() | Unnest() | Join(kind="inner" | "left" | "semi" | "anti" | "mark"):
-            if (traced := _expose_position(operator.children[0], context)) is None:
+            if (traced := expose_position(operator.children[0], context)) is None:
                 return None
             child, position = traced
             if isinstance(operator, Project):

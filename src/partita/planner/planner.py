@@ -86,6 +86,7 @@ from partita.optimizer.validation.routing import check_operators
 from partita.optimizer.validation.stages import check_stages
 from partita.optimizer.validation.structure import check_structure
 from partita.physical.builder import StageBuilder
+from partita.physical.call_stages import separate_calls
 from partita.physical.compression import compress_exchanges
 from partita.physical.function_positions import pass_positions_to_functions
 from partita.physical.retention import choose_state_policy, remove_fixed_retention
@@ -207,7 +208,7 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, st
         assert isinstance(root, Output)
         assembler = _Assembler(script, bound, list(members.values()), state_policy)
         if table and (table_root := table.plan_rows(root)):
-            root = _apply_rules(TABLE_RULES, table_root, context)
+            root = _apply_rules(TABLE_RULES, separate_calls(table_root, context, state_policy), context)
         else:
             root = _place_exchanges(root, context, state_policy)
         plan, builder = assembler.build_plan(root, context)
@@ -226,7 +227,7 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, st
 def _place_exchanges(root: Operator, context: PlanContext, state_policy: StatePolicy) -> Operator:
     insert_exchanges = insert_retainable_exchanges if state_policy == "reuse" else insert_all_exchanges
     root = insert_exchanges(_apply_pruned_rules(OUTPUT_RULES, root, context), context)
-    return _apply_rules(PHYSICAL_RULES, root, context)
+    return _apply_rules(PHYSICAL_RULES, separate_calls(root, context, state_policy), context)
 
 
 @contextmanager
@@ -247,6 +248,7 @@ def open_logical_plan(
         function_names |= {name + SINGLE_ROW_SUFFIX for name in batch_names}
         context = PlanContext(settings, binder, batch_names, reserved_ids=_find_numeric_suffixes(bound))
         context.setting_statements = bound.setting_statements
+        context.functions = {fold_case(function.name): function for function in script.functions}
         context.sources += bound.sources
         context.listings += bound.listings
         context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]

@@ -219,7 +219,11 @@ class FunctionCaller:
         """Halves a batch that fails, until the failing row is isolated. positions is a NumPy array."""
         import pyarrow as pa
 
-        if len(parts := self._call_on_slices(positions, arrays)) == 1:
+        parts, row_count = [], self.function.batch_size or len(positions)
+        for start in range(0, len(positions), row_count):
+            rows = slice(start, start + row_count)
+            parts += self._call_on_slices(positions[rows], [array[rows] for array in arrays])
+        if len(parts) == 1:
             return parts[0]
         return pa.concat_tables([pa.table({"value": part}) for part in parts], promote_options="permissive")[0]
 

@@ -20,11 +20,13 @@ from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import DEFAULT_MAX_ERROR_SHARE, PythonFunction
 from partita.model.plan import Column
-from partita.model.requirements import PYTHON_VERSION
+from partita.model.requirements import PYTHON_VERSION, check_resources
 from partita.model.units import convert_duration, convert_size
 from partita.udf.calls import call_in_decimal_context
 from partita.udf.function_files import read_function_file
 
+_MAX_BATCH_SIZE = 2048
+"""DuckDB's vector size."""
 _DEFAULT_TRAPS = [decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow]
 _DEFAULT_DECIMAL_CONTEXT = decimal.Context(28, decimal.ROUND_HALF_EVEN, -999999, 999999, 1, 0, [], _DEFAULT_TRAPS)
 """That of a worker. The program may have changed decimal.DefaultContext."""
@@ -43,6 +45,8 @@ def parse_function_options(
     on_error: str = "raise",
     memory: int | str | None = None,
     max_error_share: float = DEFAULT_MAX_ERROR_SHARE,
+    resources: Mapping[str, int] | None = None,
+    batch_size: int | None = None,
 ) -> dict[str, Any]:
     """Returns fields of PythonFunction."""
     timeout_seconds, memory_bytes = convert_duration(timeout), convert_size(memory) or 0
@@ -56,7 +60,13 @@ def parse_function_options(
         raise UsageError(f"max_error_share is {max_error_share!r}: it must be a number from 0 to 1")
     if version is not None and not (isinstance(version, str) and version.strip() and version.isprintable()):
         raise UsageError(f"version is {version!r}: it must be None or a line of text, such as '1'")
+    if resources is not None and not isinstance(resources, Mapping):
+        raise UsageError(f"resources is {resources!r}: it must be None or a dictionary such as {{'gpu': 1}}")
+    if batch_size is not None and not (type(batch_size) is int and 0 < batch_size <= _MAX_BATCH_SIZE):
+        raise UsageError(f"batch_size is {batch_size!r}: it must be None or an integer from 1 to {_MAX_BATCH_SIZE}")
     return {
+        "resources": check_resources(resources or {}),
+        "batch_size": batch_size or 0,
         "version": version or "",
         "timeout_seconds": float(timeout_seconds or 0),
         "on_error": on_error,
@@ -76,6 +86,8 @@ def build_sql_function(
 ) -> PythonFunction:
     if kind not in ("scalar", "arrow"):
         raise UsageError(f"kind is {kind!r}: use 'scalar' or 'arrow'")
+    if kind == "scalar" and options.get("batch_size"):
+        raise UsageError(f"function {name} has a batch_size, but receives one row at a time. Pass kind='arrow'.")
     if parameter_types is None:
         parameter_types = [_get_annotated_type(function, item) for item in inspect.signature(function).parameters]
     if isinstance(parameter_types, str) or not parameter_types:

@@ -10,6 +10,7 @@ from partita.model.errors import UsageError
 from partita.model.memory import compute_cache_bytes
 from partita.model.units import parse_size
 from partita.worker.launcher import ExecutorLauncher
+from partita.worker.resource_units import ResourceUnits, add_resource_option, parse_resources
 from partita.worker.resources import choose_slots
 
 
@@ -21,6 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--task-memory", metavar="SIZE", help="resident memory limit of a task (default: 80%% of the memory / slots)"
     )
+    add_resource_option(parser, "offer COUNT units of a resource that functions request, such as gpu=8; repeatable")
     parser.add_argument(
         "--spill-directory",
         default=os.environ.get("TMPDIR") or "/tmp",
@@ -35,6 +37,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     spill_directory = os.path.abspath(arguments.spill_directory)
     if not (os.path.isdir(spill_directory) and os.access(spill_directory, os.W_OK | os.X_OK)):
         raise UsageError(f"--spill-directory {spill_directory} is not a writable directory")
+    resource_units = ResourceUnits(parse_resources(arguments.resource))
     raise_descriptor_limit()
     cache_bytes = compute_cache_bytes(slot_count, task_memory_bytes)
     with contextlib.closing(ExecutorLauncher(spill_directory, cache_bytes, arguments.log_level)) as launcher:
@@ -45,5 +48,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         configure_logging(arguments.log_level)
         storage_directory, identity = read_storage_directory(arguments.storage)
         exits_with_parent = arguments.storage == FROM_PARENT
-        run_supervisor(launcher, storage_directory, slot_count, task_memory_bytes, exits_with_parent, identity)
+        run_supervisor(
+            launcher, storage_directory, slot_count, task_memory_bytes, exits_with_parent, identity, resource_units
+        )
     return 0

@@ -59,6 +59,7 @@ class _Executor:
             if isinstance(request, StartPrefetch):
                 self._prefetcher.start_reads(request)
             else:
+                os.environ.update(request.variables)
                 if request.hides_pandas:
                     sys.meta_path.insert(0, _PandasFilter())
                 if request.assignment.cache_mode != "bypass":

@@ -52,7 +52,7 @@ def _list_unmet(requirements: Requirements, installation_times: tuple[int, ...])
         for distribution in importlib.metadata.distributions(name=name, path=_SEARCH_PATH):
             if (entry := _read_name_and_version(distribution)) is not None:
                 versions.setdefault(*entry)
-    return requirements.list_unmet(Environment(versions))
+    return requirements.list_unmet(Environment(versions, resources=dict(requirements.resources)))
 
 
 def _read_name_and_version(distribution: importlib.metadata.Distribution) -> tuple[str, str] | None:

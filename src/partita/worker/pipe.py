@@ -23,6 +23,8 @@ class RunAttempt(Record, frozen=True, tag=True):
     storage_identity: DirectoryIdentity | None = None
     hides_pandas: bool = False
     """PyArrow would import it, which takes 0.3 s. It never looks again, so the executor may then run no function."""
+    variables: dict[str, str] = {}
+    """Added to the executor's environment."""
 
 
 class StartPrefetch(Record, frozen=True, tag=True):

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from typing import NamedTuple
 from weakref import WeakKeyDictionary, WeakSet
 
 from msgspec.structs import replace
@@ -31,6 +32,7 @@ from partita.worker.pipe import (
     RunAttempt,
     StartPrefetch,
 )
+from partita.worker.resource_units import ResourceUnits, Units
 from partita.worker.resources import read_oom_kill_count
 
 _MEMORY_CHECK_SECONDS = 0.05
@@ -52,9 +54,12 @@ _DESCRIPTOR_LIMIT_ERRNOS = (errno.EMFILE, errno.ENFILE)
 
 _logger = logging.getLogger(__name__)
 
-_Submission = tuple[str, str, str]
-"""The storage directory, the job id and the submission id."""
-_NO_SUBMISSION: _Submission = ("", "", "")
+
+class _Owner(NamedTuple):
+    submission: tuple[str, ...] = ()
+    """The storage directory, the job id and the submission id."""
+    units: Units = frozenset()
+    """A process chooses its devices once, and keeps its model on them."""
 
 
 def _try_read_oom_kill_count() -> int | None:
@@ -70,6 +75,7 @@ class _RunningAttempt:
     max_idle_bytes: float
     monitor: AttemptMonitor
     can_release_slot: bool
+    units: Units
     has_released_slot: bool = False
     oom_kill_count: int | None = field(default_factory=_try_read_oom_kill_count)
     progress: float = 0.0
@@ -94,6 +100,7 @@ class ExecutorPool:
         self.release_slot: Callable[[Attempt], object] = bool
         """Called before the report if an attempt only waits for its fsync, checks and commit. It may start the next."""
         self.blocked_reads = BlockedReads()
+        self.resource_units = ResourceUnits({})
         self.inherited_module_names: frozenset[str] = frozenset()
         """The top-level modules that a new executor has already imported."""
         self._launcher = launcher
@@ -105,7 +112,7 @@ class ExecutorPool:
         self._finished_at: dict[ExecutorHandle, float] = {}
         """When each idle executor that has run an attempt finished its last one."""
         self._running: dict[ExecutorHandle, _RunningAttempt] = {}
-        self._owners: WeakKeyDictionary[ExecutorHandle, _Submission] = WeakKeyDictionary()
+        self._owners: WeakKeyDictionary[ExecutorHandle, _Owner] = WeakKeyDictionary()
         """The submission whose Python functions an executor has loaded. It serves no other, because they keep state."""
         self._without_pandas: WeakSet[ExecutorHandle] = WeakSet()
         self._tasks = asyncio.TaskGroup()
@@ -149,8 +156,12 @@ class ExecutorPool:
         function_bytes = min(assignment.function_memory_bytes, memory_limit_bytes)
         max_idle_bytes = function_bytes + _MAX_IDLE_MEMORY_SHARE * (memory_limit_bytes - function_bytes)
         submission = storage_directory, assignment.attempt.job_id, assignment.attempt.submission_id
+        if (owner := self._take_units(submission, assignment.attempt)) is None:
+            failure = AttemptFailure("aborted", "other attempts hold the worker's resources")
+            self._report_attempt(AttemptReport(assignment.attempt, failure=failure))
+            return
         try:
-            executor = self._take_executor(submission, assignment.has_functions, max_idle_bytes)
+            executor = self._take_executor(owner, assignment.has_functions, max_idle_bytes)
         except OSError as error:
             if error.errno not in _DESCRIPTOR_LIMIT_ERRNOS:
                 raise
@@ -159,7 +170,7 @@ class ExecutorPool:
             return
         hides_pandas = False
         if assignment.has_functions:
-            self._owners[executor] = submission
+            self._owners[executor] = owner
         elif not (assignment.job_has_functions or executor in self._owners or executor in self._without_pandas):
             hides_pandas = True
             self._without_pandas.add(executor)
@@ -171,7 +182,7 @@ class ExecutorPool:
         # A further executor would load the functions again. The slot of a subtask has no queue.
         can_release_slot = assignment.attempt.slot_count == 1 and not (assignment.has_functions or assignment.group_id)
         self._running[executor] = _RunningAttempt(
-            assignment.attempt, memory_limit_bytes, max_idle_bytes, monitor, can_release_slot
+            assignment.attempt, memory_limit_bytes, max_idle_bytes, monitor, can_release_slot, owner.units
         )
         cache_generation = self._launcher.cache_generation
         executor.send_request(
@@ -183,6 +194,7 @@ class ExecutorPool:
                 cache_generation,
                 self._storage_identity,
                 hides_pandas,
+                self.resource_units.format_variables(owner.units),
             )
         )
 
@@ -202,7 +214,8 @@ class ExecutorPool:
 
     def exclude_used_executors(self) -> None:
         """Gives no further attempt to an executor that has run one, and may have imported a replaced package."""
-        self._owners.update(dict.fromkeys((*self._finished_at, *self._running), _NO_SUBMISSION))
+        for executor in (*self._finished_at, *self._running):
+            self._owners[executor] = self._owners.get(executor, _Owner())._replace(submission=())
 
     def request_prefix(self, attempt_id: str) -> None:
         for executor, running in self._running.items():
@@ -214,9 +227,23 @@ class ExecutorPool:
             if running.attempt.attempt_id == attempt_id:
                 self._replace_executor(executor, AttemptFailure("aborted", reason))
 
-    def _take_executor(self, submission: _Submission, has_functions: bool, max_idle_bytes: float) -> ExecutorHandle:
+    def _take_units(self, submission: tuple[str, ...], attempt: Attempt) -> _Owner | None:
+        """Returns None if too few units are free. Retires the other idle executors that hold memory on the units."""
+        if not attempt.resources:
+            return _Owner(submission)
+        owners = {executor: self._owners.get(executor, _Owner()) for executor in reversed(self._idle)}
+        held_units: Units = frozenset().union(*(running.units for running in self._running.values()))
+        preferred = [owner.units for owner in owners.values() if owner.submission == submission]
+        if (units := self.resource_units.choose_units(attempt.resources, held_units, preferred)) is None:
+            return None
+        for executor, owner in owners.items():
+            if owner != (submission, units) and owner.units & units:
+                self._retire_executor(executor)
+        return _Owner(submission, units)
+
+    def _take_executor(self, new_owner: _Owner, has_functions: bool, max_idle_bytes: float) -> ExecutorHandle:
         # The executor that finished last has the job's connection and its buffers ready.
-        for owner in (submission, None):
+        for owner in (new_owner, None):
             for executor in [executor for executor in reversed(self._idle) if self._owners.get(executor) == owner]:
                 if has_functions and executor in self._without_pandas:
                     continue

@@ -47,6 +47,7 @@ from partita.worker.assignment_queue import AssignmentQueue
 from partita.worker.environment_monitor import watch_environment
 from partita.worker.group_pool import GroupPool
 from partita.worker.launcher import ExecutorLauncher
+from partita.worker.resource_units import ResourceUnits
 from partita.worker.storage_monitor import StorageMonitor
 
 _EPOCH_POLL_SECONDS = 5.0
@@ -76,6 +77,7 @@ class Supervisor:
         slot_count: int,
         task_memory_bytes: int,
         storage_identity: DirectoryIdentity | None = None,
+        resource_units: ResourceUnits | None = None,
     ) -> None:
         self._hello = WorkerHello(
             __version__, read_engine_version(), generate_node_id(), socket.gethostname(), slot_count, task_memory_bytes
@@ -85,6 +87,7 @@ class Supervisor:
             lambda assignment: self._pool.start_attempt(storage_directory, self._hello.worker_id, assignment)
         )
         self._pool.release_slot = self._queue.release_slot
+        self._pool.resource_units = resource_units or self._pool.resource_units
         self._monitor = StorageMonitor(storage_directory, storage_identity)
         self._channel: Channel | None = None
         self._proven_epoch: EpochRecord | None = None
@@ -142,9 +145,9 @@ class Supervisor:
         if self._environment.versions:
             _logger.info("the installed packages have changed", extra={"outdated": sorted(environment.outdated_names)})
             self._pool.exclude_used_executors()
-        self._environment = environment
+        self._environment = msgspec.structs.replace(environment, resources=self._pool.resource_units.counts)
         if self._channel is not None:
-            self._channel.send_message(EnvironmentNotice(environment))
+            self._channel.send_message(EnvironmentNotice(self._environment))
 
     async def _follow_drivers(self) -> None:
         while True:
@@ -322,9 +325,12 @@ def run_supervisor(
     task_memory_bytes: int,
     exits_with_parent: bool,
     storage_identity: DirectoryIdentity | None,
+    resource_units: ResourceUnits,
 ) -> None:
     async def supervise() -> None:
-        supervisor = Supervisor(launcher, storage_directory, slot_count, task_memory_bytes, storage_identity)
+        supervisor = Supervisor(
+            launcher, storage_directory, slot_count, task_memory_bytes, storage_identity, resource_units
+        )
         handle_stop_signals(supervisor.drain)
         if exits_with_parent:
             handle_parent_exit(supervisor.stop)

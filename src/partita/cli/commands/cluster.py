@@ -16,8 +16,9 @@ from partita.client.discovery import open_storage
 from partita.client.errors import ClusterStartError
 from partita.storage.mount import initialize_storage
 from partita.storage.reserve import NO_SPACE_ERRNOS
+from partita.worker.resource_units import add_resource_option, format_resource_arguments, parse_resources
 
-_SAVED_OPTION_NAMES = ("workers", "slots", "task_memory", "web", "state_limit")
+_SAVED_OPTION_NAMES = ("workers", "slots", "task_memory", "web", "state_limit", "resource")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,6 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--state-limit", metavar="SIZE", type=options.parse_size_argument, help="the driver's limit on retained state"
     )
+    add_resource_option(parser, "the first worker offers COUNT units of this resource; repeatable")
     options.add_cluster_size_options(parser)
 
 
@@ -62,7 +64,10 @@ def run_command(arguments: argparse.Namespace) -> None:
         port_path = cluster.node_directory / "web-port"
         web_address = arguments.web or f"127.0.0.1:{_choose_web_port(port_path)}"
         limit_arguments = [] if arguments.state_limit is None else ["--state-limit", str(arguments.state_limit)]
-        status = cluster.start(options.get_cluster_size(arguments), ["--web", web_address, *limit_arguments])
+        resource_arguments = format_resource_arguments(parse_resources(arguments.resource))
+        status = cluster.start(
+            options.get_cluster_size(arguments), ["--web", web_address, *limit_arguments], resource_arguments
+        )
         saved_options = {name: getattr(arguments, name) for name in _SAVED_OPTION_NAMES}
         cluster.write_file(cluster.options_path.name, json.dumps(saved_options).encode())
         process_ids = {name: process.pid for name, process in cluster.find_processes().items()}

@@ -9,7 +9,7 @@ from partita.client.discovery import open_storage
 from partita.client.job import JobClient
 from partita.client.overview import ClusterOverview, read_overview
 from partita.model.job import JobSpec
-from partita.model.status import HotKey, JobStatus, StageStatus
+from partita.model.status import HotKey, JobStatus, StageStatus, count_resource_units
 from partita.model.units import format_duration, format_size
 
 
@@ -42,6 +42,7 @@ def _format_overview(overview: ClusterOverview) -> str:
             f"driver: epoch {overview.driver.epoch}, process {overview.driver.process_id}{web_interface}",
             f"workers: {len(workers)}, {busy_slot_count} of {sum(worker.slot_count for worker in workers)} slots busy"
             + (f" up to {lag_seconds:.0f} s ago; the driver is behind" if lag_seconds else ""),
+            *(f"  {name}: {busy} of {count} busy" for name, (busy, count) in count_resource_units(workers).items()),
             *(
                 f"  {each.worker_id} is {each.state}" + (f": {each.reason}" if each.reason else "")
                 for each in workers

@@ -8,7 +8,7 @@ from prometheus_client import PROCESS_COLLECTOR, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, WorkerStatus
+from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, WorkerStatus, count_resource_units
 
 _WORKER_STATES = get_args(get_type_hints(WorkerStatus)["state"])
 # Metric name, JobStatus field and help text.
@@ -77,6 +77,13 @@ class _StatusCollector(Collector):
         yield GaugeMetricFamily("partita_slots", "Task slots.", sum(worker.slot_count for worker in workers))
         busy_slot_count = sum(worker.busy_slot_count for worker in workers)
         yield GaugeMetricFamily("partita_busy_slots", "Slots that run an attempt.", busy_slot_count)
+        for index, (name, description) in enumerate(
+            [("busy_", "Units that an attempt holds."), ("", "Declared units.")]
+        ):
+            gauge = GaugeMetricFamily(f"partita_{name}resource_units", description, labels=["resource"])
+            for resource, counts in count_resource_units(workers).items():
+                gauge.add_metric([resource], counts[index])
+            yield gauge
         attempts = CounterMetricFamily("partita_worker_attempts", "Finished attempts.", labels=["worker_id", "outcome"])
         for worker in workers:
             attempts.add_metric([worker.worker_id, "committed"], worker.committed_attempt_count)

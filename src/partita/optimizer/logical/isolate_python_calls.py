@@ -31,35 +31,37 @@ from partita.optimizer.logical.push_filters import stays_small
 
 _Guards = tuple[Expression, ...]
 """Conditions, never NULL, that all hold in the rows for which a value is needed."""
+_Results = dict[tuple[Expression, _Guards], list[Attribute]]
 
 
 def isolate_python_calls(root: Operator, context: PlanContext) -> Operator:
     """A call in a branch of CASE, AND, OR or COALESCE still receives only the rows that reach the branch."""
     if not any(map(calls_python, walk_operators(root))):
         return root
-    results: dict[tuple[Expression, _Guards], list[Attribute]] = {}
+    results: _Results = {}
+    return transform_bottom_up(root, lambda operator: isolate_operator_calls(operator, results, context))
 
-    def rewrite_operator(operator: Operator) -> Operator:
-        if not isinstance(operator, Project | Filter):
-            return operator
-        extractor = _CallExtractor(operator.child, results, context)
-        if isinstance(operator, Project):
-            definitions = {a: extractor.extract_calls(value, ()) for a, value in operator.definitions.items()}
-            outputs = dict.fromkeys([*operator.outputs, *extractor.operator.attributes])
-            return Project(extractor.operator, tuple(outputs), definitions)
-        for predicate in operator.predicates:
-            predicate = extractor.extract_calls(predicate, ())
-            extractor.operator = _add_filter(extractor.operator, predicate)
-        return extractor.operator
 
-    return transform_bottom_up(root, rewrite_operator)
+def isolate_operator_calls(operator: Operator, results: _Results, context: PlanContext) -> Operator:
+    """results holds the attributes of the calls that have been isolated below operator."""
+    if not isinstance(operator, Project | Filter):
+        return operator
+    extractor = _CallExtractor(operator.child, results, context)
+    if isinstance(operator, Project):
+        definitions = {a: extractor.extract_calls(value, ()) for a, value in operator.definitions.items()}
+        outputs = dict.fromkeys([*operator.outputs, *extractor.operator.attributes])
+        return Project(extractor.operator, tuple(outputs), definitions)
+    for predicate in operator.predicates:
+        predicate = extractor.extract_calls(predicate, ())
+        extractor.operator = _add_filter(extractor.operator, predicate)
+    return extractor.operator
 
 
 @dataclass
 class _CallExtractor:
     operator: Operator
     """Grows by a Project for each call."""
-    results: dict[tuple[Expression, _Guards], list[Attribute]]
+    results: _Results
     context: PlanContext
 
     def extract_calls(self, expression: Expression, guards: _Guards) -> Expression:

@@ -62,7 +62,7 @@ class SlotLender:
 
     def _can_borrow(self, run: JobRun, task: TaskState) -> bool:
         group = self._context.pool.get_group(task.task_set)
-        if task.attempt_count or group.has_free_slot or task.task_set.function_memory_bytes:
+        if task.attempt_count or group.has_free_slot or group.resources or task.task_set.function_memory_bytes:
             return False
         return group.get_task_slot_count(task) == 1 and _is_small(task, run.graph.plan)
 

@@ -238,7 +238,10 @@ class Dispatcher:
             return
         run.last_dispatch_number = next(self._attempt_numbers)
         attempt_id = f"{self._attempt_id_prefix}-{run.last_dispatch_number}"
-        attempt = Attempt(run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count, run.submission_id)
+        resources = task.task_set.requirements.resources
+        attempt = Attempt(
+            run.spec.job_id, task.task_id, task.generation, attempt_id, slot_count, run.submission_id, resources
+        )
         assignment = Assignment(
             attempt,
             description,

@@ -30,12 +30,14 @@ def shrink_groups(
     if run is None or (task := run.graph.peek_ready_task()) is None or pool.get_group(task.task_set).has_free_slot:
         return
     usable_ids, released_count = pool.get_group(task.task_set).active_workers, 0
+    resources = task.task_set.requirements.resources
     max_count = min(len(task.task_set.queue), _MAX_RELEASED_SLOT_COUNT) if task.spec.group is None else 0
     for victim, running in groups:
         while victim is not run and running.task is not None and (worker := usable_ids.get(running.worker_id)):
             count = max(1 - worker.free_slot_count, 1)
             share = (run.busy_slot_count + released_count) / weights[run]
             is_due = share < (victim.busy_slot_count - count) / weights[victim]
+            is_due &= worker.count_resource_tasks(resources, is_free=True) > 0
             if not is_due or released_count >= max_count or count >= running.attempt.slot_count:
                 break
             _release_slots(victim, running, count, pool)

@@ -48,8 +48,8 @@ def _take_slots(
         return False
     attempts = [running for item in victim.running_tasks.values() if not item.spec.group for running in item.attempts]
     _stop_overdue_attempts(attempts, victim, run, context)
-    freed_count = sum(map(_count_freed_slots, group.active_workers.values()))
-    usable_attempts = (item for item in attempts if item.worker_id in group.active_workers and not item.is_preempted)
+    freed_count = sum(_count_freed_slots(worker, group) for worker in group.active_workers.values())
+    usable_attempts = (item for item in attempts if _frees_usable_slot(item, group) and not item.is_preempted)
     for running in heapq.nlargest(missing_count - freed_count, usable_attempts, key=_rank_attempt):
         if freed_count + running.attempt.slot_count <= missing_count or not (freed_count or run.busy_slot_count):
             _end_attempt(running, victim, run, context)
@@ -63,15 +63,16 @@ def _take_worker(
     """Return whether one worker's slots are being freed for task, which needs several."""
     slot_count, victims_by_id = group.get_task_slot_count(task), {victim.spec.job_id: victim for victim in victims}
     avoided_ids = {*task.failed_worker_ids, *group.list_undersized_ids(task)}
-    for worker in sorted(group.active_workers.values(), key=_count_freed_slots, reverse=True):
+    for worker in sorted(group.active_workers.values(), key=lambda item: _count_freed_slots(item, group), reverse=True):
         attempts = [each for each in worker.attempts.values() if each.task and each.attempt.job_id in victims_by_id]
+        attempts = [running for running in attempts if _frees_usable_slot(running, group)]
         slot_counts = (running.attempt.slot_count for running in attempts if not running.is_preempted)
-        possible_count = _count_freed_slots(worker) + sum(slot_counts)
+        possible_count = _count_freed_slots(worker, group) + sum(slot_counts)
         if possible_count >= slot_count and worker.worker_id not in avoided_ids:
             for running in sorted(attempts, key=_rank_attempt, reverse=True):
                 victim = victims_by_id[running.attempt.job_id]
                 _stop_overdue_attempts([running], victim, run, context)
-                if _count_freed_slots(worker) < slot_count and not running.is_preempted:
+                if _count_freed_slots(worker, group) < slot_count and not running.is_preempted:
                     _end_attempt(running, victim, run, context)
             return True
     return False
@@ -96,11 +97,21 @@ def _stop_overdue_attempts(
             victim.preempt_attempt(running, run.spec.job_id)
 
 
-def _count_freed_slots(worker: Worker) -> int:
-    """Includes those of stopped and preempted attempts that have not ended yet."""
-    return worker.free_slot_count + sum(
-        each.attempt.slot_count for each in worker.attempts.values() if each.is_stopping or each.is_preempted
-    )
+def _frees_usable_slot(running: RunningAttempt, group: WorkerGroup) -> bool:
+    if (worker := group.active_workers.get(running.worker_id)) is None:
+        return False
+    held = dict(running.attempt.resources)
+    missing = tuple((name, count - held.get(name, 0)) for name, count in group.resources if count > held.get(name, 0))
+    return worker.count_resource_tasks(missing, is_free=True) > 0
+
+
+def _count_freed_slots(worker: Worker, group: WorkerGroup) -> int:
+    """Includes those of stopped and preempted attempts that have not ended yet. Without resources, none is usable."""
+    ending = [each for each in worker.attempts.values() if each.is_stopping or each.is_preempted]
+    has_units = worker.count_resource_tasks(group.resources, is_free=True) > 0
+    if not (has_units or any(_frees_usable_slot(each, group) for each in ending)):
+        return 0
+    return worker.free_slot_count + sum(each.attempt.slot_count for each in ending)
 
 
 def _rank_attempt(running: RunningAttempt) -> tuple[bool, float]:

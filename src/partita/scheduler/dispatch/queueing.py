@@ -29,10 +29,20 @@ class QueuePolicy:
         self._context = context
         self._recalled_count = 0
         """Since the latest timer event."""
+        self._idle_resource_workers: set[Worker] = set()
+        """A task waits for one of their slots, so that it can use their free resources."""
 
     def handle_timer(self, runs: Sequence[JobRun]) -> None:
         """Recalls the queues of unusable workers, and those that stood still while half of the job's slots advanced."""
         pool, self._recalled_count = self._context.pool, 0
+        heads = filter(None, (run.graph.peek_ready_task() for run in runs))
+        groups = {pool.get_group(task.task_set) for task in heads if task.task_set.requirements.resources}
+        self._idle_resource_workers = {
+            worker
+            for group in groups
+            for worker in group.active_workers.values()
+            if worker.count_resource_tasks(group.resources, is_free=True) > 0
+        }
         for worker in pool.workers.values():
             if worker.attempts and not self._is_usable(worker):
                 for job_queues, queue in pool.list_queues(worker):
@@ -51,7 +61,8 @@ class QueuePolicy:
         """Returns the runs whose queues may be refilled. The slots of the others must return to the dispatcher."""
         pool, selected_runs = self._context.pool, []
         heads = {run: task for run in runs if (task := run.graph.peek_ready_task())}
-        usages = sorted(((shares.compute_usage(run, run.busy_slot_count), run) for run in heads), key=lambda x: x[0])
+        rivals = (run for run, task in heads.items() if not task.task_set.requirements.resources)
+        usages = sorted(((shares.compute_usage(run, run.busy_slot_count), run) for run in rivals), key=lambda x: x[0])
         for worker_id in reserved_ids:
             for job_queues, queue in pool.list_queues(pool.workers[worker_id]):
                 job_queues.recall_attempts(queue)
@@ -78,6 +89,7 @@ class QueuePolicy:
         return (
             bool(task_set.manifests)
             and task_set.has_current_inputs
+            and not task_set.requirements.resources  # The slot that starts it might have held none.
             and task.slot_count == task_set.slot_count == 1
             and not (
                 task.attempt_count or task.spec.group or task.needs_largest_worker or self._sharing.prefers_worker(task)
@@ -100,6 +112,8 @@ class QueuePolicy:
         return None
 
     def _is_usable(self, worker: Worker) -> bool:
+        if worker in self._idle_resource_workers:
+            return False
         is_suspect = worker.consecutive_failure_count or worker.slow_until > self._context.now
         if worker.free_slot_count < 0 and worker.has_group:  # The group grows into the slots that attempts free.
             return False

@@ -208,7 +208,7 @@ class ReadSharing:
     def _index_set(self, run: JobRun, task_set: TaskSet, is_only_run: bool) -> bool:
         """Have a scan built for the stage if it reads most of a Parquet source. Return False if it is too early."""
         plan, retained_stage = run.graph.plan, run.graph.retained_stages.get(task_set.plan_index)
-        for set_input in task_set.inputs:
+        for set_input in () if task_set.requirements.resources else task_set.inputs:
             match set_input.declaration:
                 case (ScanInput() | FetchInput()) as item if set_input.snapshot_set:
                     source, snapshot = plan.sources[item.source_index], set_input.snapshot_set.result

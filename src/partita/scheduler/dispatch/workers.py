@@ -1,7 +1,7 @@
 """The workers' slots and health, and the choice of a worker for an attempt."""
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain
@@ -9,6 +9,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from partita.model.functions import Resources
 from partita.model.requirements import Environment, Requirements
 from partita.model.status import WorkerStatus
 from partita.scheduler.commands import Command, ConfirmRecord
@@ -41,6 +42,7 @@ class Worker:
     """Only the first is in flight, because its success spares the others."""
     environment: Environment = field(default_factory=Environment)
     busy_slot_count: int = 0
+    busy_resources: Counter[str] = field(default_factory=Counter)
     reported_busy_slot_count: int = 0
     """By its latest heartbeat. Behind a busy driver, assigned attempts may have ended or not have arrived yet."""
     heartbeat_sent_at: float = 0.0
@@ -87,6 +89,12 @@ class Worker:
     def memory_bytes(self) -> int:
         return self.slot_count * self.task_memory_bytes
 
+    def count_resource_tasks(self, resources: Resources, *, is_free: bool) -> float:
+        """Returns how many tasks that each hold resources fit in the worker's free units, or in all its units."""
+        units = self.environment.resources
+        counts = ((units.get(name, 0) - is_free * self.busy_resources[name]) // count for name, count in resources)
+        return min(counts, default=math.inf)
+
     def record_slow_attempt(self, now: float) -> None:
         """One pause delays all running attempts, so the worker is avoided for long only if it is slow again later."""
         if self.is_unresponsive:
@@ -119,13 +127,16 @@ class Worker:
             self.committed_attempt_count,
             self.failed_attempt_count,
             lag_seconds=self.measure_lag(now),
+            resources=self.environment.resources,
+            busy_resources=dict(+self.busy_resources),
         )
 
 
 class WorkerGroup:
-    """The workers that meet some Requirements, indexed by their free slots."""
+    """The workers that meet some Requirements, indexed by their free slots. A slot counts only with its resources."""
 
-    def __init__(self, workers: Iterable[Worker] = ()) -> None:
+    def __init__(self, workers: Iterable[Worker] = (), resources: Resources = ()) -> None:
+        self.resources = resources
         self.workers: dict[str, Worker] = {}
         self.active_workers: dict[str, Worker] = {}
         self._workers_by_free_slots: dict[int, dict[str, Worker]] = {}
@@ -141,6 +152,11 @@ class WorkerGroup:
     def count_free_slots(self) -> int:
         return sum(count * len(workers) for count, workers in self._workers_by_free_slots.items())
 
+    def count_usable_slots(self, worker: Worker) -> int:
+        """Returns the worker's free slots for which it also has free resources."""
+        count = worker.free_slot_count
+        return int(min(count, worker.count_resource_tasks(self.resources, is_free=True))) if self.resources else count
+
     def index_worker(self, worker: Worker) -> None:
         """Adds the worker, or records a change of its state."""
         self.workers[worker.worker_id] = worker
@@ -148,7 +164,7 @@ class WorkerGroup:
             self._capacity = None
         if is_active:
             self.active_workers[worker.worker_id] = worker
-            self._index_free_slots(worker, worker.free_slot_count)
+            self._index_free_slots(worker, self.count_usable_slots(worker))
         else:
             self.active_workers.pop(worker.worker_id, None)
             self._index_free_slots(worker, 0)
@@ -171,7 +187,7 @@ class WorkerGroup:
 
     def get_capacity(self) -> Capacity | None:
         if self._capacity is None and (workers := self.active_workers.values()):
-            counts = [worker.slot_count for worker in workers]
+            counts = [int(min(w.slot_count, w.count_resource_tasks(self.resources, is_free=False))) for w in workers]
             memory_bytes = min(worker.task_memory_bytes for worker in workers)
             self._capacity = Capacity(sum(counts), memory_bytes, choose_group_slot_count(counts))
         return self._capacity
@@ -244,8 +260,9 @@ class WorkerPool(WorkerGroup):
             return self
         if (group := self._groups.get(requirements)) is None:
             workers = {key: item for key, item in self.workers.items() if not requirements.list_unmet(item.environment)}
-            equal_groups = (other for other in self._distinct_groups if other.workers.keys() == workers.keys())
-            group = next(equal_groups, None) or WorkerGroup(workers.values())
+            candidates = (other for other in self._distinct_groups if other.resources == requirements.resources)
+            equal_groups = (other for other in candidates if other.workers.keys() == workers.keys())
+            group = next(equal_groups, None) or WorkerGroup(workers.values(), requirements.resources)
             self._set_groups(self._groups | {requirements: group})
         return group
 
@@ -263,7 +280,7 @@ class WorkerPool(WorkerGroup):
         for group in unmet_groups:
             group.discard_worker(worker)
         replacements = {
-            group: WorkerGroup(group.workers.values()) if group in unmet_groups else group
+            group: WorkerGroup(group.workers.values(), group.resources) if group in unmet_groups else group
             for group in dict.fromkeys(met_groups.values())
         }
         for group in replacements.values():
@@ -304,12 +321,16 @@ class WorkerPool(WorkerGroup):
         if running.attempt.job_id not in self.job_queues:
             self.job_queues[running.attempt.job_id] = JobQueues(self._outbox)
         worker.busy_slot_count += running.attempt.slot_count
+        for name, count in running.attempt.resources:
+            worker.busy_resources[name] += count
         self.update_worker(worker)
 
     def remove_attempt(self, worker: Worker, running: RunningAttempt) -> None:
         del worker.attempts[running.attempt.attempt_id]
         self._forget_attempt(running)
         worker.busy_slot_count -= running.attempt.slot_count
+        for name, count in running.attempt.resources:
+            worker.busy_resources[name] -= count
         self.update_worker(worker)
 
     def _forget_attempt(self, running: RunningAttempt) -> None:

@@ -21,7 +21,8 @@ def explain_missing_worker(task: TaskState, plan: Plan, pool: WorkerPool) -> str
     unmet_by_id = {key: task_set.requirements.list_unmet(worker.environment) for key, worker in pool.workers.items()}
     worker_id, unmet = min(unmet_by_id.items(), key=lambda item: len(item[1]))
     suffix = " and others" if len(unmet) > _MAX_NAMED_REQUIREMENT_COUNT else ""
+    resources = "the resources and " if task_set.requirements.resources else ""
     return (
-        f"no worker has the submitter's versions of the packages of {names}. The closest, {worker_id}, lacks "
-        f"{', '.join(unmet[:_MAX_NAMED_REQUIREMENT_COUNT])}{suffix}"
+        f"no worker has {resources}the submitter's versions of the packages of {names}. "
+        f"The closest, {worker_id}, lacks {', '.join(unmet[:_MAX_NAMED_REQUIREMENT_COUNT])}{suffix}"
     )

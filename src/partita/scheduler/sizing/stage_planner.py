@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from partita.model import thresholds
@@ -188,7 +189,10 @@ class StagePlanner:
         if table and is_reader and not stage.writes_output:  # Each exchange costs a task as much as min_task_bytes.
             repeated_bytes += (len(stage.inputs) + len(stage.output_exchange_indexes)) * self.config.min_task_bytes
         slot_count = min(self.capacity.slot_count, self.capacity.max_wave_size)
-        sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, self.config, repeated_bytes)
+        config = self.config
+        if any(function.resources for function in self.plan.list_functions(task_set.plan_index)):
+            config = msgspec.structs.replace(config, min_task_bytes=thresholds.MIN_RESOURCE_TASK_BYTES)
+        sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, config, repeated_bytes)
         if is_reader:
             sizes = self._choose_reader_sizes(task_set, sizes, max_bytes)
         if stage.retention:

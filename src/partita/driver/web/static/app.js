@@ -82,6 +82,7 @@ function createWorkersPage(cluster) {
     ["Worker", (worker) => worker.worker_id],
     ["State", (worker) => createBadge(worker.state)],
     ["Busy slots", (worker) => `${worker.busy_slot_count}/${worker.slot_count}${worker.lag_seconds ? `, ${Math.round(worker.lag_seconds)} s ago` : ""}`, "number"],
+    ["Busy resources", (worker) => Object.entries(worker.resources).map(([name, count]) => `${name} ${worker.busy_resources[name] ?? 0}/${count}`).join(", ")],
     ["Task memory", (worker) => formatSize(worker.task_memory_bytes), "number"],
     ["Committed", (worker) => formatCount(worker.committed_attempt_count), "number"],
     ["Failed", (worker) => formatCount(worker.failed_attempt_count), "number"],
