@@ -160,3 +160,14 @@ A native method whose effect the pickle omits remains: `array.setflags(...)` lea
 
 The copies had two costs. A copy's `__del__` removed a file of the original, so an object with a finalizer is never copied. And a probe with 90,000 UUIDs,
 networks and fractions did not end in 70 s; it takes 23 s (22 s without copies) now that immutable classes are skipped.
+
+## Why the rules by name remain
+
+A rule without names has only the call's shape, and the state after it. `table.sort()` and `table.setflags(write=False)` have one shape,
+and the state before either call no longer exists. `x = math.log(2)` and `x = locale.textdomain("a")` likewise differ only inside native code.
+
+| Option | Result |
+|---|---|
+| Treat every discarded native call as a setter | Refused 3 of 8 ordinary programs that work now (`table.sort()`, `table.fill(7)`, `time.sleep(0)`), and by construction sees neither `getattr` nor a kept result. |
+| Call the function on probe rows in both processes | Not built. Invented arguments can reach a paid API or a file, the call loads models in the submitter, and equal results on probes prove nothing about other rows. |
+| Delete the rules by name | Not done: `socket.setdefaulttimeout` and `set*` methods would give wrong rows again. They only ever refuse. |

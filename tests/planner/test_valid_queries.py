@@ -47,7 +47,7 @@ def test_guard_protects_an_expression(tmp_path, build_script, query, settings):
 
 def test_short_csv_file_may_repeat_wide_rows(tmp_path, build_script):
     (tmp_path / "variants.csv").write_text("variant\nraw\nlower\nmasked\n")
-    run_script(script := build_script(f"FROM pages CROSS JOIN '{tmp_path}/variants.csv'"))
+    run_script(script := build_script(f"FROM pages CROSS JOIN read_csv('{tmp_path}/variants.csv', header = true)"))
     assert assert_matches_duckdb(script, tmp_path / "output") == 600
 
 
