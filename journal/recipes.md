@@ -42,3 +42,22 @@ On 120,000 pages and 8 cores, Partita took 8.5 s and datatrove 34.0 s, in one ru
 On 2.1 GB, repeated lines took 50.4 s against 26.8 s, and shards 26.4 s against 12.1 s. These are the two recipes that
 exchange the text, 11.7 GB for the lines, and the disk was shared with other work. Neither was profiled, so the disk is
 only the likely cause.
+
+## Hashes of n-grams
+
+In `examples/pipeline.sql`, the 13-grams of the decontamination took 56 of 131 CPU seconds. CPU seconds for 5.3 million
+13-grams of word hashes in DuckDB, single runs:
+
+| Phrasing | Seconds |
+|---|---|
+| `hash(list_select(words, range(i, i + 13)))` | 1.97 |
+| `hash([words[j] FOR j IN range(i, i + 13)])` | 1.28 to 1.55 |
+| `hash([words[i], ..., words[i + 12]])` | 1.14 |
+| `hash(s) FOR s IN list_zip(words[1:], ..., words[13:], true)` | 0.78 |
+| **`hash(words[i], ..., words[i + 12])`, under a test of the bounds** | 0.74 |
+| 13 shifted slices, unnested side by side | 0.30 |
+
+`unroll_ngram_hashes` rewrites a slice or a comprehension of constant length. The last form needs the surrounding `unnest` to
+be rewritten too, and was not built. The example uses the comprehension, because the slice would slow only DuckDB, by about 100 times.
+
+The client-side MinHash recipe above has been replaced by that example.

@@ -25,7 +25,7 @@ from partita.execution.arrow.fingerprint import (
 )
 from partita.execution.arrow.string_views import cast_text
 from partita.execution.divided_sql import run_divided_step
-from partita.execution.exchange.format import ROUTING_KEY_FIELD
+from partita.execution.exchange.format import ROUTING_KEY_FIELD, get_routing_keys
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
 from partita.execution.exchange_input import ExchangeSlice, open_input
@@ -79,6 +79,7 @@ class StageQuery:
         self._budget = context.budget
         self._readers: dict[ExchangeInput, ExchangeReader] = {}
         self._sources: list[SourceRelation] = []
+        self._has_skipped_blocks = False
         self.seconds = 0.0
         """The time spent in read_batches."""
         self.remainder: Remainder | None = None
@@ -95,6 +96,7 @@ class StageQuery:
                 positions = open_input(item, pipeline) if isinstance(item, FetchInput) else None
                 splits = task.file_splits[item.relation]
                 self._sources.append(SourceRelation(item, splits, pipeline, positions))
+        self._skip_unmatched_blocks()
         self._estimate_progress()
         self._batch_row_count = self._compute_batch_row_count(item for item in self._readers if item.can_widen_output)
         self._cursor.set_vector_filling(self._budget.can_hold_vector(self._estimate_row_bytes(self._readers)))
@@ -137,6 +139,23 @@ class StageQuery:
         """Returns TaskResult.input_row_counts."""
         omitted = {source.name: source.omitted_row_count for source in self._sources}
         return {name: checksum.row_count + omitted.get(name, 0) for name, checksum in self._ledger.inputs.items()}
+
+    def _skip_unmatched_blocks(self) -> None:
+        """An iteration with few changes then reads few blocks of its large inputs."""
+        key_range = self._task.key_range
+        required = (reader for item, reader in self._readers.items() if item.is_required)
+        if (smallest := min(required, key=lambda reader: reader.estimate_row_count(key_range), default=None)) is None:
+            return
+        others = {i: reader for i, reader in self._readers.items() if reader is not smallest and not i.is_broadcast}
+        if smallest.estimate_row_count(key_range) > sum(len(reader.blocks) for reader in others.values()):
+            return
+        parts = [np.empty(0, np.uint32), *map(get_routing_keys, smallest.read_batches(key_range))]
+        routing_keys = np.sort(np.concatenate(parts))
+        for item, reader in others.items():
+            checksum = reader.skip_blocks(routing_keys)
+            self._ledger.inputs[item.relation] += checksum
+            self._ledger.prefiltered_row_counts[item.relation] += checksum.row_count
+            self._has_skipped_blocks |= checksum.row_count > 0
 
     def _estimate_progress(self) -> None:
         input_bytes = sum(int(reader.blocks["decoded_bytes"].sum()) for reader in self._readers.values())
@@ -315,6 +334,8 @@ class StageQuery:
         """Returns the units of QueryRanges, or none if the task cannot commit a prefix."""
         task, stage, readers = self._task, self._stage, self._list_partitioned_readers()
         is_cheap = stage.function_names or (self._sources and (stage.is_row_wise or self._is_bypass))
+        if self._has_skipped_blocks:  # The ledger has counted those of the whole key range.
+            return []
         if task.prefix_policy == "never" or (task.prefix_policy == "if_cheap" and not is_cheap):
             return []
         if len(readers) < sum(not item.is_broadcast for item in self._readers):  # The stage must run as one task.

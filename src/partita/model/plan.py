@@ -297,6 +297,8 @@ class ExchangeInput(Record, frozen=True, tag="exchange"):
     """Pairs of an output index and the column whose values it holds. The stage sorts those, but never inspects them."""
     iterations: Literal["previous", "all"] | None = None
     """Set in the step of a recursion, which reads only the rows of these earlier iterations (recursion.py)."""
+    is_required: bool = False
+    """In such a step: the other partitioned inputs matter only at the routing keys of these rows."""
 
 
 class FetchInput(Record, frozen=True, tag="fetch"):
@@ -354,6 +356,8 @@ class Exchange(Record, frozen=True):
     """Set if the exchange holds the rows of all iterations of this recursive CTE."""
     anchor_stage_count: int = 0
     """Of such an exchange: its first producers, which run only once."""
+    has_block_fingerprints: bool = False
+    """The ledger can then account for a block that a task skips because of ExchangeInput.is_required."""
 
 
 class PlainSql(Record, frozen=True, tag="plain"):

@@ -101,6 +101,7 @@ from partita.physical.narrow_queries import (
 )
 from partita.physical.null_tests import find_null_tested_columns
 from partita.physical.opaque_columns import find_opaque_attributes, find_opaque_columns
+from partita.physical.required_inputs import is_required_input, list_skippable_exchanges
 from partita.physical.retention import describe_retention, find_retained_derivation
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 from partita.physical.steps import StepPlanner, add_write_steps, name_operator
@@ -142,6 +143,8 @@ class StageBuilder:
             ]
         if isinstance(output, Refresh):
             self._add_table_update(output)
+        for index in list_skippable_exchanges(self.stages):
+            self.exchanges[index] = msgspec.structs.replace(self.exchanges[index], has_block_fingerprints=True)
         self.stages = [
             add_write_steps(stage, self.exchanges, output) for stage in drop_limits_of_shared_sources(self.stages)
         ]
@@ -337,6 +340,7 @@ class StageBuilder:
                 outputs = [] if is_divided else [attribute for attribute, _ in columns]
                 item = msgspec.structs.replace(
                     item,
+                    is_required=not item.is_broadcast and is_required_input(root, operator, self.context),
                     can_widen_output=_can_widen_output(root, operator),
                     opaque_columns=find_opaque_columns(root, operator, outputs, output_keys),
                 )

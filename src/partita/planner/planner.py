@@ -23,6 +23,7 @@ from partita.duckdb_adapter.workarounds.filter_comprehensions import filter_comp
 from partita.duckdb_adapter.workarounds.index_list_slices import index_list_slices
 from partita.duckdb_adapter.workarounds.propagate_nulls import propagate_nulls
 from partita.duckdb_adapter.workarounds.simplify_text_calls import simplify_text_calls
+from partita.duckdb_adapter.workarounds.unroll_ngram_hashes import unroll_ngram_hashes
 from partita.duckdb_adapter.workarounds.wrap_last_values import wrap_last_values
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Call, Expression, walk_expression
@@ -127,6 +128,7 @@ NORMALIZING_RULES: tuple[Rule, ...] = (
     filter_comprehensions,
     wrap_last_values,
     simplify_text_calls,
+    unroll_ngram_hashes,
     index_list_slices,
     clear_null_elements,
     propagate_nulls,

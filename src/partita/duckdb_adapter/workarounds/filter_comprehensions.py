@@ -47,14 +47,14 @@ def _extracts_field(function: Expression, field_name: str) -> bool:
         body = body.arguments[0]
     match body:
         case Call("struct_extract", (Literal(parameter_name), field)):
-            return _list_parameters(function) == [parameter_name] and field == build_string(field_name)
+            return list_lambda_parameters(function) == [parameter_name] and field == build_string(field_name)
     return False
 
 
 def _reads_index(value: Expression, function: Call) -> bool:
-    index_names = _list_parameters(function)[1:]
+    index_names = list_lambda_parameters(function)[1:]
     return any(isinstance(node, Literal) and node.sql in index_names for node in walk_expression(value))
 
 
-def _list_parameters(function: Call) -> list[str]:
+def list_lambda_parameters(function: Call) -> list[str]:
     return function.fragments[0].removeprefix("lambda ").removesuffix(": ").split(", ")

@@ -29,6 +29,7 @@ INDEX_ENTRY = np.dtype(
         ("stored_bytes", "<i8"),
         ("decoded_bytes", "<i8"),
         ("hash", "<u8"),
+        ("fingerprint", "<i8"),  # Of the rows, or 0 without Exchange.has_block_fingerprints.
     ]
 )
 TRAILER = struct.Struct("<Q8s")
@@ -73,7 +74,9 @@ def decode_index(encoded_index: memoryview, checksum: str) -> BlockIndex:
     return np.frombuffer(encoded_index[: -TRAILER.size].tobytes(), INDEX_ENTRY)
 
 
-def encode_block(batch: pa.RecordBatch, compression: Compression, offset: int) -> tuple[pa.Buffer, tuple[int, ...]]:
+def encode_block(
+    batch: pa.RecordBatch, compression: Compression, offset: int, fingerprint: int = 0
+) -> tuple[pa.Buffer, tuple[int, ...]]:
     """Returns the bytes to store at offset and their index entry."""
     message = stored = batch.serialize()
     encoding = _ZSTD_ENCODING
@@ -86,7 +89,7 @@ def encode_block(batch: pa.RecordBatch, compression: Compression, offset: int) -
     encoding = _PLAIN_ENCODING if stored is message else encoding
     keys = get_routing_keys(batch)
     block_hash = xxhash.xxh3_64_intdigest(stored)
-    return stored, (keys[0], keys[-1], len(keys), encoding, offset, stored.size, message.size, block_hash)
+    return stored, (keys[0], keys[-1], len(keys), encoding, offset, stored.size, message.size, block_hash, fingerprint)
 
 
 def verify_block(stored: pa.Buffer, offset: int, block_hash: int) -> None:
@@ -95,7 +98,7 @@ def verify_block(stored: pa.Buffer, offset: int, block_hash: int) -> None:
 
 
 def decode_block(stored: pa.Buffer, entry: tuple[Any, ...], schema: pa.Schema) -> pa.RecordBatch:
-    _, _, _, encoding, offset, _, decoded_bytes, block_hash = entry
+    _, _, _, encoding, offset, _, decoded_bytes, block_hash, _ = entry
     verify_block(stored, offset, block_hash)
     if encoding != _PLAIN_ENCODING:
         stored = (decompress_planes if encoding == _PLANES_ENCODING else _ZSTD.decompress)(stored, decoded_bytes)

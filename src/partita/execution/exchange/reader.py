@@ -11,6 +11,7 @@ from typing import Self
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from partita.execution.context import TaskContext
 from partita.execution.exchange.file_reader import ExchangeFileReader, FileTail, select_blocks
@@ -19,6 +20,7 @@ from partita.execution.exchange.retained_rows import MapCache
 from partita.execution.read_errors import translate_read_errors
 from partita.files.parallel import run_parallel
 from partita.model import thresholds
+from partita.model.ledger import RowSetChecksum
 from partita.model.plan import KeyRange
 from partita.model.task import ExchangeFile
 
@@ -95,7 +97,7 @@ class ExchangeReader:
         except BaseException:
             self.__exit__()
             raise
-        self.blocks = np.frombuffer(b"".join(file.blocks.tobytes() for file in self._files), INDEX_ENTRY)
+        self._collect_blocks()
         return self
 
     def __exit__(self, *exception: object) -> None:
@@ -113,6 +115,22 @@ class ExchangeReader:
     def row_bytes(self) -> float:
         """The mean over the blocks, in which wide rows weigh more than in the mean over the rows."""
         return float((self.blocks["decoded_bytes"] / self.blocks["row_count"]).mean()) if len(self.blocks) else 0
+
+    def skip_blocks(self, routing_keys: NDArray[np.uint32]) -> RowSetChecksum:
+        """Removes the blocks that span none of the sorted routing_keys, and returns the checksum of their rows.
+
+        A block that crosses a boundary of the key range stays, because its fingerprint covers another task's rows too.
+        """
+        checksum = RowSetChecksum()
+        for file in (file for file in self._files if file.position_map is None):
+            first_keys, last_keys = file.blocks["first_key"], file.blocks["last_key"]
+            is_skipped = routing_keys.searchsorted(first_keys) == routing_keys.searchsorted(last_keys, "right")
+            is_skipped &= (first_keys >= self.key_range.start) & (last_keys < self.key_range.end)
+            is_skipped &= file.blocks["fingerprint"] != 0
+            skipped, file.blocks = file.blocks[is_skipped], file.blocks[~is_skipped]
+            checksum += RowSetChecksum(int(skipped["row_count"].sum()), int(skipped["fingerprint"].sum()))
+        self._collect_blocks()
+        return checksum
 
     def read_batches(self, key_range: KeyRange) -> Iterator[pa.RecordBatch]:
         for extent, content in self.read_extents(key_range):
@@ -164,6 +182,9 @@ class ExchangeReader:
         overlaps = np.maximum(np.minimum(ends, key_range.end) - np.maximum(starts, key_range.start), 0)
         return int((overlaps / (ends - starts) * self.blocks[field]).sum())
 
+    def _collect_blocks(self) -> None:
+        self.blocks = np.frombuffer(b"".join(file.blocks.tobytes() for file in self._files), INDEX_ENTRY)
+
     def _load_indexes(self) -> None:
         with translate_read_errors(self._files[0].file.path):
             self._directory_descriptor = os.open(self._directory, os.O_PATH | os.O_DIRECTORY)
@@ -187,8 +208,12 @@ class ExchangeReader:
         for file in self._files:
             blocks = file.blocks if key_range == self.key_range else select_blocks(file.blocks, key_range)
             start = extent_bytes = 0
-            for index, block_bytes in enumerate(blocks["decoded_bytes"].tolist()):
-                if extent_bytes and extent_bytes + block_bytes > max_extent_bytes:
+            end_offset = 0
+            for index, (offset, stored_bytes, block_bytes) in enumerate(
+                blocks[["offset", "stored_bytes", "decoded_bytes"]].tolist()
+            ):
+                has_gap, end_offset = offset - end_offset > thresholds.MAX_READ_GAP_BYTES, offset + stored_bytes
+                if extent_bytes and (has_gap or extent_bytes + block_bytes > max_extent_bytes):
                     yield Extent(file, blocks[start:index], extent_bytes)
                     start, extent_bytes = index, 0
                 extent_bytes += block_bytes

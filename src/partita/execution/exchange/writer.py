@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from partita.execution.arrow.allocator import release_freed_memory
+from partita.execution.arrow.fingerprint import checksum_exchange_rows
 from partita.execution.arrow.row_sizes import compute_row_sizes
 from partita.execution.arrow.string_views import copy_views
 from partita.execution.context import TaskContext, TaskCounters
@@ -16,7 +17,7 @@ from partita.execution.exchange.local_files import LocalFileWriter
 from partita.execution.external_sort import SortedRows, sort_rows
 from partita.execution.file_writer import DurableFileWriter
 from partita.model import thresholds
-from partita.model.plan import Compression, Exchange, KeyRange
+from partita.model.plan import Exchange, KeyRange
 from partita.model.task import ExchangeFile, TaskResult
 
 _BLOCKS_PER_GATHER = 16
@@ -65,7 +66,7 @@ def write_sorted_rows(
         path = context.allocate_file_path(".exchange")
         output = DurableFileWriter(context.job_directory / path, context.umask, is_output=False)
     with output:
-        blocks = _BlockWriter(output, _choose_block_size(total_bytes, exchange), exchange.compression, context.counters)
+        blocks = _BlockWriter(output, _choose_block_size(total_bytes, exchange), exchange, context.counters)
         while rows is not None:
             blocks.add_rows(rows)
             histogram.add_rows(rows.routing_keys, rows.row_sizes)
@@ -105,12 +106,12 @@ class _BlockWriter:
         self,
         file: LocalFileWriter | DurableFileWriter,
         block_bytes: int,
-        compression: Compression,
+        exchange: Exchange,
         counters: TaskCounters,
     ) -> None:
         self._file = file
         self._block_bytes = block_bytes
-        self._compression = compression
+        self._exchange = exchange
         self._counters = counters
         self._entries: list[tuple[int, ...]] = []
         self._open_block: list[pa.RecordBatch] = []
@@ -140,7 +141,9 @@ class _BlockWriter:
 
     def _flush_block(self) -> None:
         pieces, self._open_block = self._open_block, []
-        stored, entry = encode_block(pa.concat_batches(pieces), self._compression, self._file.size_bytes)
+        batch = pa.concat_batches(pieces)
+        fingerprint = checksum_exchange_rows(batch).fingerprint if self._exchange.has_block_fingerprints else 0
+        stored, entry = encode_block(batch, self._exchange.compression, self._file.size_bytes, fingerprint)
         self._file.write(stored)
         self._entries.append(entry)
         self._file.write(bytes(-stored.size % 8))  # Keeps the buffers of an uncompressed block aligned.
