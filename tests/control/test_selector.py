@@ -25,7 +25,7 @@ def test_client_is_reported_by_the_next_poll_although_workers_still_wait(monkeyp
             selector.register(descriptor, selectors.EVENT_WRITE)
         selector.worker_turns.update(dict.fromkeys(workers, 0))
         rounds = []
-        for now in (1.0, 1.01, 1.021):
+        for now in (1.0, 1.01, 1.051):
             monkeypatch.setattr("partita.driver.selector.time", SimpleNamespace(monotonic=lambda now=now: now))
             rounds.append({key.fd for key, _ in selector.select(0)})
     assert [client in descriptors for descriptors in rounds] == [True, False, True]

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import duckdb
 import pytest
+from msgspec.structs import replace
 
 from partita.client.request import JobRequest
 from partita.execution.exchange import reader
@@ -13,6 +14,7 @@ from partita.model import recursion
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.optimizer.recursion import localize_recursions
+from partita.scheduler import events
 from partita.scheduler.graph.iterations import LoopSets
 from tests.planner.tables import scale_sources
 from tests.support.in_process_cluster import InProcessCluster
@@ -74,6 +76,28 @@ def test_fault_at_any_attempt_leaves_the_result_exact(tmp_path, fault):
         run_components(faulty_cluster, f"output{index}")
         if fault == "takeover":
             assert set(Counter(faulty_cluster.task_ids).values()) == {1}, "a committed task ran again"
+
+
+class SurvivingCluster(FaultyCluster):
+    """Its workers keep their attempts across a takeover."""
+
+    _attempts = ()
+
+    def _start_scheduler(self):
+        starts = list(self._attempts)
+        super()._start_scheduler()
+        self._attempts = starts
+        for index, event in enumerate(list(self._events)):
+            if isinstance(event, events.WorkerJoined):
+                attempts = tuple(start.assignment.attempt for start in starts if start.worker_id == event.worker_id)
+                self._events[index] = replace(event, running_attempts=attempts)
+
+
+def test_new_driver_adopts_the_running_attempts_of_a_later_iteration(tmp_path):
+    run_components(cluster := FaultyCluster(tmp_path / "storage"), "output")
+    index = next(index for index, task_id in enumerate(cluster.task_ids) if "-iteration3" in task_id)
+    run_components(cluster := SurvivingCluster(tmp_path / "storage2", "takeover", index), "output2")
+    assert [task_id for task_id, count in Counter(cluster.task_ids).items() if count > 1] == []
 
 
 def test_graph_is_rebuilt_if_a_recomputed_iteration_ends_the_recursion(tmp_path, monkeypatch):

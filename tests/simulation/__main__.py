@@ -31,6 +31,8 @@ def main() -> int:
     parser.add_argument("--groups", action="store_true", help="scans and merges run as groups")
     parser.add_argument("--prefixes", action="store_true", help="let attempts commit prefixes")
     parser.add_argument("--functions", action="store_true", help="stages call functions that need resources")
+    parser.add_argument("--recursion", action="store_true", help="every job is a recursion")
+    parser.add_argument("--backlog", action="store_true", help="drivers fall behind their messages")
     parser.add_argument("--earlier-release", action="store_true", help="simulate jobs without a request digest")
     parser.add_argument("--replay", type=int, metavar="SEED")
     arguments = parser.parse_args()
@@ -43,6 +45,8 @@ def main() -> int:
         has_prefixes=arguments.prefixes,
         has_groups=arguments.groups,
         has_functions=arguments.functions,
+        has_recursion=arguments.recursion,
+        has_backlog=arguments.backlog,
     )
     if arguments.replay is not None:
         result = run_configured_seed(arguments.replay, is_verbose=True)

@@ -84,6 +84,7 @@ class Checker:
         self._world.counters["attempt"] += 1
         self._world.counters["merge attempt"] += "merge" in attempt.task_id
         self._world.counters["compaction attempt"] += "compaction" in attempt.task_id
+        self._world.counters["iteration attempt"] += "-iteration" in attempt.task_id
         self._world.counters["recomputation"] += attempt.generation > 0
         self._world.counters["reused output"] += bool(getattr(assignment.task, "superseded", None))
         for file in list_intermediate_files(assignment.task):

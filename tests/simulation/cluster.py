@@ -47,6 +47,7 @@ class Cluster:
     ) -> str:
         """Define a job without submitting it."""
         random, job_id = self.world.random, job_id or f"job{len(self.world.jobs)}"
+        shape = "recursion" if self.world.has_recursion else shape
         workload = generate_workload(random, f"{OUTPUT_DIRECTORY}/{output_name}", shape, sources)
         workload = add_functions(workload) if self.world.has_functions else workload
         settings = JobSettings(

@@ -7,7 +7,10 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from partita.driver import effects
+from partita.driver.heartbeat_filter import HeartbeatFilter
 from partita.model.assignment import Assignment, Attempt, AttemptFailure
 from partita.model.errors import BadFileError, IntermediateFileError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import EpochRecord, TaskManifest, TaskRecord
@@ -26,6 +29,7 @@ from partita.storage.replaced_outputs import remove_queued_outputs
 from partita.storage.reserve import write_reserved_decisions
 from partita.storage.submission import list_open_job_ids
 from partita.worker.assignment_queue import AssignmentQueue
+from tests.simulation.backlog import Backlog
 from tests.simulation.checker import Checker
 from tests.simulation.executor import TaskExecutor
 from tests.simulation.faulty_storage import FaultyStorage
@@ -50,14 +54,24 @@ class Connection:
         self.driver = driver
         self.worker = worker
         self.is_open = True
+        self.start_order_count = 0
+        """Those that the worker has received."""
         self._world = world
+        self._heartbeats = HeartbeatFilter()
         self._delivered_at = {driver.process: 0.0, worker.process: 0.0}
 
     def send_event(self, event: events.Event) -> None:
-        def deliver() -> None:
-            if self.driver.connections.get(self.worker.worker_id) is self:
-                self.driver.handle_event(event)
+        def handle() -> None:
+            if self.driver.connections.get(self.worker.worker_id) is not self:
+                return
+            if self.driver.backlog and isinstance(event, events.HeartbeatReceived):
+                if not self._heartbeats.admit_heartbeat(event, len(self.driver.backlog.queues) - 1):
+                    self._world.counters["dropped heartbeat"] += 1
+                    return
+                self._world.counters["late heartbeat"] += self._world.kernel.now - event.sent_at > 5
+            self.driver.handle_event(event)
 
+        deliver = partial(self.driver.queue_call, self, handle)
         self._send(self.driver.process, deliver)
         if self._world.random.random() < self._world.fault_rates.message_disorder:
             self._world.counters["duplicate message"] += 1
@@ -70,7 +84,9 @@ class Connection:
         """Commands in flight are lost. The driver notices later."""
         if self.is_open:
             self.is_open = False
-            self._send(self.driver.process, lambda: self.driver.drop_connection(self))
+            self._send(
+                self.driver.process, partial(self.driver.queue_call, self, partial(self.driver.drop_connection, self))
+            )
 
     def _send(self, receiver: Process, deliver: Callable[[], object]) -> None:
         world = self._world
@@ -95,14 +111,23 @@ class Driver:
         self._world = world
         self._checker = checker
         self._started_at = world.kernel.now
+        self.backlog = Backlog(world, self.process) if world.has_backlog else None
         world.kernel.start_thread(self.process, self._run)
+
+    def queue_call(self, sender: Connection | str, call: Callable[[], None]) -> None:
+        if self.backlog:
+            self.backlog.add_call(sender, call)
+        else:
+            call()
 
     def handle_event(self, event: events.Event) -> None:
         if self.scheduler is None:
             return
         kernel = self._world.kernel
         kernel.trace(f"{self.process.name} <- {type(event).__name__} {getattr(event, 'attempt_id', '')}")
-        for command in self.scheduler.handle(event, kernel.now + self.clock_offset):
+        has_backlog = bool(self.backlog) and sum(map(len, self.backlog.queues.values())) > 1
+        self._world.counters["event with backlog"] += has_backlog
+        for command in self.scheduler.handle(event, kernel.now + self.clock_offset, has_backlog):
             if isinstance(command, commands.StorageCommand):
                 kernel.start_thread(self.process, lambda command=command: self._run_storage_command(command))
             elif isinstance(command, commands.Compute | commands.ContinueWork):
@@ -153,12 +178,15 @@ class Driver:
             kernel.sleep(_POLL_SECONDS)
 
     def _fire_timer(self) -> None:
-        self.handle_event(events.TimerFired())
+        senders = self.backlog.queues if self.backlog else ()
+        live_ids = frozenset(key for key, connection in self.connections.items() if connection in senders)
+        self.handle_event(events.TimerFired(live_ids))
         self._world.kernel.call_later(_TIMER_SECONDS, self.process, self._fire_timer)
 
     def _answer_command(self, command: commands.Compute | commands.ContinueWork) -> None:
         is_computation = isinstance(command, commands.Compute)
-        self.handle_event(events.Computed(command, command.function()) if is_computation else events.WorkContinued())
+        event = events.Computed(command, command.function()) if is_computation else events.WorkContinued()
+        self.queue_call("results" if is_computation else "orders", partial(self.handle_event, event))
 
     def _run_storage_command(self, command: commands.StorageCommand) -> None:
         self._world.counters[type(command).__name__] += 1
@@ -171,7 +199,7 @@ class Driver:
             and command.submission_id == self._world.jobs[command.job_id].spec.submission_id
         ):
             self._checker.check_task_winner(command.job_id, event.record)
-        self.handle_event(event)
+        self.queue_call("results", partial(self.handle_event, event))
 
 
 class Worker:
@@ -213,6 +241,7 @@ class Worker:
 
     def handle_command(self, command: WorkerCommand) -> None:
         if isinstance(command, commands.StartAttempt):
+            self.connection.start_order_count += 1
             self._world.counters["queued assignment"] += command.job_slot_count > 0
             self._queue.add_assignment(command.assignment, command.job_slot_count)
         elif isinstance(command, commands.RecallAssignments):
@@ -253,6 +282,8 @@ class Worker:
             is_unhealthy = now < self.storage.mount.unavailable_until - 2 * _HEARTBEAT_SECONDS
             progress = dict.fromkeys(self.attempts, 0.1)
             heartbeat = events.HeartbeatReceived(self.worker_id, progress, "mount hangs" if is_unhealthy else None)
+            if self._world.has_backlog:
+                heartbeat = replace(heartbeat, start_order_count=self.connection.start_order_count, sent_at=now)
             self.connection.send_event(heartbeat)
         delay = _HEARTBEAT_SECONDS if self.connection else _HEARTBEAT_SECONDS / 4
         self._world.kernel.call_later(delay, self.process, self._send_heartbeat)

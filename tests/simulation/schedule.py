@@ -31,6 +31,7 @@ def create_world(seed: int, is_verbose: bool = False) -> Iterator[World]:
     with (
         mock.patch("time.time", lambda: world.kernel.now),
         mock.patch("partita.storage.publisher.time", world.kernel),  # For its sleep.
+        mock.patch("partita.driver.heartbeat_filter._MIN_WAITING_WORKER_COUNT", 1),
         # No simulated fault causes a ledger mismatch, so a rescan would only hide a bug.
         mock.patch("partita.scheduler.graph.topology.discard_consumed_runs", return_value=False),
     ):
@@ -49,10 +50,15 @@ def run_schedule(
     has_prefixes: bool = False,
     has_groups: bool = False,
     has_functions: bool = False,
+    has_recursion: bool = False,
+    has_backlog: bool = False,
 ) -> ScheduleResult:
     with create_world(seed, is_verbose) as world:
         violation, world.has_request_digests = None, has_digests
         world.has_functions = has_functions
+        world.has_recursion, world.has_backlog = has_recursion, has_backlog
+        if has_backlog:
+            world.config = replace(world.config, slots_per_batched_task=1)
         if has_prefixes:
             world.has_prefixes, world.config = True, replace(world.config, min_prefix_task_seconds=0.0)
         if has_groups:

@@ -76,6 +76,16 @@ def deduplicate_rows(relations: Relations) -> list[Row]:
     return list(dict(sorted(rows)).items())
 
 
+def shrink_keys(relations: Relations) -> list[Row]:
+    """The step of a recursion, which ends within six iterations."""
+    return [(key // 4, position) for key, position in remove_blocked_rows(relations) if key]
+
+
+def remove_known_rows(relations: Relations) -> list[Row]:
+    known_keys = {key for key, _ in relations["known"]}
+    return deduplicate_rows({"rows": [row for row in relations["rows"] if row[0] not in known_keys]})
+
+
 @dataclass(frozen=True)
 class Workload:
     shape: str
@@ -132,6 +142,8 @@ def generate_workload(
         exchange = builder.add_stage(inputs, partial(take_leading_rows, row_limit), route_by_key, row_limit)
         builder.add_stage([ExchangeInput("rows", exchange, True), blocked], partial(take_leading_rows, row_limit))
         expected_rows = take_leading_rows(row_limit, {"rows": pages, "blocklist": blocklist})
+    elif shape == "recursion":
+        expected_rows = _add_recursion(builder, pages, blocklist, is_distinct=generator.random() < 0.5)
     elif shape == "random_routing":
         exchange = builder.add_stage([scan_pages], copy_rows, route_randomly)
         exchange = builder.add_stage([ExchangeInput("rows", exchange, is_divisible=True)], copy_rows, route_randomly)
@@ -184,6 +196,25 @@ def add_functions(workload: Workload) -> Workload:
     stages = tuple(replace(stage, function_names=("score",) * (1 - i % 2)) for i, stage in enumerate(plan.stages))
     plan = replace(plan, stages=stages, functions=(function,))
     return dataclasses.replace(workload, planned_job=replace(workload.planned_job, plan=plan))
+
+
+def _add_recursion(builder: "_PlanBuilder", pages: list[Row], blocklist: list[Row], is_distinct: bool) -> list[Row]:
+    """Return the expected rows. With is_distinct, each iteration has a second stage, which reads all earlier ones."""
+    blocked, rows = (builder.add_stage([ScanInput("rows", i, ("key",))], copy_rows, route_by_key) for i in (1, 0))
+    builder.exchanges[rows] = replace(builder.exchanges[rows], recursion_name="walk", anchor_stage_count=1)
+    inputs: list[StageInput] = [ExchangeInput("rows", rows, iterations="previous"), ExchangeInput("blocklist", blocked)]
+    if is_distinct:
+        shrunk = builder.add_stage(inputs, shrink_keys, route_by_key)
+        inputs = [ExchangeInput("rows", shrunk), ExchangeInput("known", rows, iterations="all")]
+    builder.add_stage(inputs, remove_known_rows if is_distinct else shrink_keys)
+    builder.stages[-1] = replace(builder.stages[-1], output=ExchangeOutput(rows))
+    builder.add_stage([ExchangeInput("rows", rows, is_divisible=True)], copy_rows)
+    all_rows, new_rows = [], pages
+    while new_rows:
+        all_rows += new_rows
+        new_rows = shrink_keys({"rows": new_rows, "blocklist": blocklist})
+        new_rows = remove_known_rows({"rows": new_rows, "known": all_rows}) if is_distinct else new_rows
+    return all_rows
 
 
 def _add_fallback(workload: Workload, page_count: int, is_retained: bool) -> Workload:

@@ -48,10 +48,14 @@ class World:
         self.has_request_digests = True
         """False simulates jobs of format versions 1 and 2, whose publication does not use the output's writes."""
         self.has_prefixes = False
-        self.has_groups = False
         """Attempts commit a prefix when they are asked to, and at random."""
         self.has_functions = False
         """Every other stage calls a function that needs a unit of a resource."""
+        self.has_groups = False
+        self.has_recursion = False
+        self.has_backlog = False
+        self.backlog_ends_at = self.kernel.now + 45
+        """Until then, with has_backlog, a driver takes up to seconds for a message."""
         self.jobs: dict[str, SimulatedJob] = {}
         self.removed_jobs: list[SimulatedJob] = []
         """Their ids have been used again."""

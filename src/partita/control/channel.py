@@ -18,6 +18,7 @@ from partita.model.version import __version__
 HANDSHAKE_TIMEOUT_SECONDS = 5.0
 CHANNEL_ERRORS = (OSError, EOFError)
 """What a closed, refused, timed-out or misbehaving connection raises."""
+_READ_BYTES = 128 << 10
 
 
 class Channel:
@@ -25,6 +26,7 @@ class Channel:
         self._reader = reader
         self._writer = writer
         self._codec = codec
+        self._buffer = bytearray()
         self.descriptor: int = writer.get_extra_info("socket").fileno()
         self.sent_at = time.monotonic()
         """When the latest message was queued."""
@@ -37,11 +39,11 @@ class Channel:
     def unsent_bytes(self) -> int:
         return self._writer.transport.get_write_buffer_size()
 
-    def send_message(self, message: object) -> None:
-        """Queues a message. It is dropped if the connection is closed, which receive_message reports."""
+    def send_message(self, *messages: object) -> None:
+        """Queues messages with one write. A closed connection drops them, which receive_message reports."""
         if not self.is_closed:
             self.sent_at = time.monotonic()
-            self._writer.write(self._codec.encode_frame(message))
+            self._writer.write(b"".join(map(self._codec.encode_frame, messages)))
 
     async def exchange_hello(self, hello: Hello) -> None:
         """Raises VersionMismatchError if the driver refuses it."""
@@ -53,8 +55,24 @@ class Channel:
         return await self.receive_message(msgspec.msgpack.Decoder(reply_type))
 
     async def receive_message(self, decoder: msgspec.msgpack.Decoder[Message]) -> Message:
-        header = await self._reader.readexactly(HEADER_SIZE)
-        return self._codec.decode_frame(header, await self._reader.readexactly(parse_payload_size(header)), decoder)
+        return (await self.receive_messages(decoder, 1))[0]
+
+    async def receive_messages(self, decoder: msgspec.msgpack.Decoder[Message], max_count: int) -> list[Message]:
+        """Waits for one message, and adds those that have arrived with it."""
+        buffer, messages = self._buffer, list[Message]()
+        while len(messages) < max_count:
+            header = bytes(buffer[:HEADER_SIZE])
+            end = HEADER_SIZE + (parse_payload_size(header) if len(header) == HEADER_SIZE else 0)
+            if len(buffer) >= end:
+                messages.append(self._codec.decode_frame(header, bytes(buffer[HEADER_SIZE:end]), decoder))
+                del buffer[:end]
+            elif messages:
+                break
+            elif content := await self._reader.read(max(end - len(buffer), _READ_BYTES)):
+                buffer += content
+            else:
+                raise asyncio.IncompleteReadError(bytes(buffer), end)
+        return messages
 
     async def flush(self) -> None:
         await self._writer.drain()

@@ -6,10 +6,9 @@ import gc
 import logging
 import secrets
 import sys
-import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -32,6 +31,7 @@ from partita.control.storage_health import WriteProbe
 from partita.control.threads import start_daemon_call
 from partita.driver.activity import ActivityPublisher
 from partita.driver.call_queue import CallQueue
+from partita.driver.computations import ComputationQueue
 from partita.driver.effects import run_storage_command
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.subprocesses import SubprocessPool
@@ -60,7 +60,6 @@ from partita.scheduler.commands import (
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.events import (
     AttemptFailed,
-    Computed,
     Event,
     JobChanged,
     StorageCommandFailed,
@@ -115,9 +114,9 @@ class ActiveDriver:
         self._backlogged_channels: set[Channel] = set()
         self._finish_events: dict[str, set[asyncio.Event]] = {}
         self._orders = CallQueue()
-        self._computation_locks = {False: threading.Lock(), True: threading.Lock()}
-        """By Compute.is_long."""
+        self._unsent_orders: dict[Channel, list[Order]] = {}
         self._thread_starter = ThreadPoolExecutor(1)
+        self._computations = {is_long: ComputationQueue(self._queue_event) for is_long in (False, True)}
         self._subprocesses = SubprocessPool(storage)
         self._messages = CallQueue()
         self._storage_results = CallQueue()
@@ -143,6 +142,7 @@ class ActiveDriver:
 
         await run_until_first_exits(
             wait_for_error(),
+            *(queue.run() for queue in self._computations.values()),
             self._fire_timer(),
             self._send_keepalives(),
             self._discover_jobs(),
@@ -157,12 +157,14 @@ class ActiveDriver:
         while self._storage_calls:
             await asyncio.wait(self._storage_calls)
 
-    async def handle_worker_message(self, worker_id: str, handle_message: Callable[[], None]) -> None:
-        """Under load, the workers take turns with one message each, and the rest stays in their sockets."""
+    async def handle_worker_messages(self, worker_id: str, calls: Sequence[Callable[[], None]]) -> None:
+        """Under load, the workers take turns with a few messages each, and the rest stays in their sockets."""
         self._activity.has_worker_message = True
         self._waiting_worker_ids.add(worker_id)
         try:
-            await self._messages.run_call(handle_message)
+            for call in calls[:-1]:
+                self._messages.add_call(call)
+            await self._messages.run_call(calls[-1])
         finally:
             self._waiting_worker_ids.discard(worker_id)
 
@@ -227,6 +229,9 @@ class ActiveDriver:
             if not waiters:
                 del self._finish_events[job_id]
 
+    def _queue_event(self, event: Event) -> None:
+        self._storage_results.add_call(partial(self.handle_event, event))
+
     def _remove_worker(self, worker_id: str) -> None:
         if channel := self._worker_channels.pop(worker_id, None):
             channel.close()
@@ -259,7 +264,8 @@ class ActiveDriver:
             case ContinueWork():
                 self._orders.add_call(self._continue_work)
             case Compute():
-                self._start_call(self._compute, command)
+                created_at = self.scheduler.get_creation_time(command.job_id)
+                self._computations[command.is_long].add_computation(command, created_at)
             case StorageCommand():
                 is_long = isinstance(command, CommitJob | DeleteFiles | FinalizeJob | LinkSavedFiles)
                 if is_long and self._is_cluster_large():
@@ -274,17 +280,14 @@ class ActiveDriver:
     def _is_cluster_large(self) -> bool:
         return self.scheduler.count_slots() >= _MIN_SUBPROCESS_SLOT_COUNT
 
-    def _compute(self, command: Compute) -> Computed:
-        """Runs in a thread. Each further busy thread would take a share of the GIL from the event loop."""
-        with self._computation_locks[command.is_long]:
-            return Computed(command, command.function())
-
     def _send_order(self, worker_id: str, order: Order) -> None:
         if channel := self._worker_channels.get(worker_id):
-            self._orders.add_call(partial(self._write_order, channel, order))
+            if channel not in self._unsent_orders:
+                self._orders.add_call(partial(self._write_orders, channel))
+            self._unsent_orders.setdefault(channel, []).append(order)
 
-    def _write_order(self, channel: Channel, order: Order) -> None:
-        channel.send_message(order)
+    def _write_orders(self, channel: Channel) -> None:
+        channel.send_message(*self._unsent_orders.pop(channel))
         if channel.unsent_bytes:
             self._backlogged_channels.add(channel)
 
@@ -374,7 +377,7 @@ class ActiveDriver:
         while True:
             with contextlib.suppress(StorageUnavailableError):
                 for job_id in await run_in_thread(list_open_job_ids, self.storage):
-                    self._storage_results.add_call(partial(self.handle_event, JobChanged(job_id)))
+                    self._queue_event(JobChanged(job_id))
                 await run_in_thread(write_reserved_decisions, self.storage)
             await asyncio.sleep(_DISCOVERY_SECONDS)
 

@@ -6,7 +6,7 @@ import time
 
 _MAX_WORKER_SOCKET_COUNT = 16
 """Each read releases the GIL, and waits for it again if other threads are busy."""
-_POLL_SECONDS = 0.02
+_POLL_SECONDS = 0.05
 """While workers wait for their turn. A poll costs time in proportion to the ready descriptors."""
 
 

@@ -48,6 +48,9 @@ from partita.storage.layout import is_valid_job_id
 
 _CLIENT_IDLE_SECONDS = 600.0
 _REFUSAL_LOG_SECONDS = 1.0
+_MAX_TURN_MESSAGE_COUNT = 16
+_MIN_CACHED_STATUS_CPU_SECONDS = 0.01
+_STATUS_CACHE_SECONDS = 1.0
 
 _HELLO_DECODER: msgspec.msgpack.Decoder[Hello] = msgspec.msgpack.Decoder(Hello)
 _WORKER_DECODER: msgspec.msgpack.Decoder[WorkerMessage] = msgspec.msgpack.Decoder(WorkerMessage)
@@ -74,6 +77,8 @@ class ControlServer:
         self._connections: set[asyncio.StreamWriter] = set()
         self._pending_handshakes: dict[asyncio.StreamWriter, None] = {}
         self._refusal_logged_at = 0.0
+        self._cluster_status = msgspec.Raw()
+        self._status_expires_at = 0.0
 
     def close(self) -> None:
         for writer in self._connections:
@@ -137,14 +142,16 @@ class ControlServer:
         heartbeats = HeartbeatFilter()
         with self._driver.register_worker(hello, channel):
             while not channel.is_closed:
-                message = await channel.receive_message(_WORKER_DECODER)
+                messages = await channel.receive_messages(_WORKER_DECODER, _MAX_TURN_MESSAGE_COUNT)
                 if time.monotonic() - channel.sent_at > HEARTBEAT_SECONDS / 2:
                     channel.send_message(HeartbeatReply())
                 waiting_count = self._driver.count_waiting_workers()
-                if isinstance(message, Heartbeat) and not heartbeats.admit_heartbeat(message, waiting_count):
-                    continue
-                handle_message = partial(self._handle_worker_message, hello.worker_id, channel, message)
-                await self._driver.handle_worker_message(hello.worker_id, handle_message)
+                if calls := [
+                    partial(self._handle_worker_message, hello.worker_id, channel, message)
+                    for message in messages
+                    if not isinstance(message, Heartbeat) or heartbeats.admit_heartbeat(message, waiting_count)
+                ]:
+                    await self._driver.handle_worker_messages(hello.worker_id, calls)
 
     def _handle_worker_message(self, worker_id: str, channel: Channel, message: WorkerMessage) -> None:
         if channel.is_closed:
@@ -170,7 +177,7 @@ class ControlServer:
                 channel.send_message(await self._answer_request(request))
                 await channel.flush()
 
-    async def _answer_request(self, request: ClientRequest) -> JobStatus | ClusterStatus | DriverStatus | bool | None:
+    async def _answer_request(self, request: ClientRequest) -> JobStatus | msgspec.Raw | DriverStatus | bool | None:
         scheduler = self._driver.scheduler
         match request:
             case NotifyJobRequest(job_id) | JobStatusRequest(job_id) if not is_valid_job_id(job_id):
@@ -182,9 +189,7 @@ class ControlServer:
                     await self._driver.wait_for_job(job_id, wait_seconds)
                 return scheduler.get_job_status(job_id)
             case ClusterStatusRequest():
-                workers, jobs = scheduler.list_worker_statuses(), scheduler.list_job_statuses()
-                lost_workers = tuple(scheduler.list_lost_workers())
-                return ClusterStatus(self._get_driver_status(), tuple(workers), tuple(jobs), lost_workers)
+                return self._encode_cluster_status()
             case NonceRequest(nonce):
                 with contextlib.suppress(OSError):  # Includes TimeoutError.
                     lookup = run_in_thread(has_nonce, self._driver.storage, nonce)
@@ -194,3 +199,15 @@ class ControlServer:
             case DriverStatusRequest():
                 return self._get_driver_status()
         return None
+
+    def _encode_cluster_status(self) -> msgspec.Raw:
+        """Caches an expensive status. For 100 jobs and 1,000 workers, ten polls a second would take half of the CPU."""
+        if time.monotonic() >= self._status_expires_at:
+            scheduler, cpu_seconds = self._driver.scheduler, time.thread_time()
+            workers, jobs = scheduler.list_worker_statuses(), scheduler.list_job_statuses()
+            lost_workers = tuple(scheduler.list_lost_workers())
+            status = ClusterStatus(self._get_driver_status(), tuple(workers), tuple(jobs), lost_workers)
+            self._cluster_status = msgspec.Raw(msgspec.msgpack.encode(status))
+            if time.thread_time() - cpu_seconds >= _MIN_CACHED_STATUS_CPU_SECONDS:
+                self._status_expires_at = time.monotonic() + _STATUS_CACHE_SECONDS
+        return self._cluster_status

@@ -20,6 +20,8 @@ class SchedulerConfig(Record, frozen=True):
     """How often a running job's decisions are read, to find a cancellation that came without a notification."""
 
     checkpoint_record_count: int = 500
+    slots_per_batched_task: int = 40
+    """A worker gets several tasks of a job at once: one for each of this many slots in the job's equal share."""
 
     min_backoff_seconds: float = 0.1
     max_backoff_seconds: float = 5.0

@@ -28,6 +28,7 @@ _LARGE_JOB_FILE_COUNT = 50_000
 class Job:
     def __init__(self, job_id: str, context: SchedulerContext) -> None:
         self.job_id = job_id
+        self.created_at = context.now
         self.run: JobRun | None = None
         self.final_status: JobStatus | None = None
         """Set once a run of this driver has ended."""

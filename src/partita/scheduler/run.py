@@ -374,6 +374,9 @@ class JobRun:
             self.phase = "reloading"
             self.stop_attempts(self.running_tasks.values())
             return
+        if graph.has_loaded_tasks:
+            graph.has_loaded_tasks = False
+            self.adopt_attempts()
         self.retention.advance()
         self.totals.save_totals(self.timeline.add_totals(self.totals.loaded), self._context.now)
         while graph.completed_sets:

@@ -99,6 +99,10 @@ class Scheduler:
     def count_tasks(self) -> int:
         return sum(len(job.run.graph.tasks) for job in self._jobs.values() if job.run is not None)
 
+    def get_creation_time(self, job_id: str) -> float:
+        """Return when this scheduler learned of the job, or the current time for a job that it does not hold."""
+        return job.created_at if (job := self._jobs.get(job_id)) else self._context.now
+
     def get_timeline(self, job_id: str) -> list[AttemptStatus]:
         job = self._find_job(job_id)
         return [] if job is None else job.get_timeline()

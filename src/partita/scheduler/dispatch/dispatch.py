@@ -37,6 +37,7 @@ _MAX_INSPECTED_TASK_COUNT = 1024
 _EVENT_BUDGET_FILE_COUNT = 16_384
 """One event builds assignments until they list this many files."""
 _ATTEMPT_COST_FILE_COUNT = 256
+_MAX_BATCH_SIZE = 16
 _RUNS_PER_EVENT = 8
 """Work in proportion to the runs is done in fewer events if there are more of them."""
 
@@ -83,7 +84,7 @@ class Dispatcher:
 
     def fill_free_slots(self, runs: Sequence[JobRun]) -> bool:
         """Return False if the event's budget ran out first."""
-        self._remaining_budget = _EVENT_BUDGET_FILE_COUNT
+        self._remaining_budget = _EVENT_BUDGET_FILE_COUNT * min(_compute_period(runs), 4)
         self._event_count += 1
         if (self._event_count - 1) % _compute_period(runs) == 0:
             request_selections(runs, self._context)
@@ -120,13 +121,15 @@ class Dispatcher:
         reserved_ids: list[str] = []
         deferred_tasks: list[tuple[JobRun, TaskState]] = []
         waiting_sets: set[TaskSet] = set()
-        heap = sorted((self._compute_share(run), index, run) for index, run in enumerate(runs))
+        batch_size = self._choose_batch_size(runs)
+        compute_share = self._rank_by_task_size if batch_size > 1 and pool.is_mostly_free else self._compute_share
+        heap = sorted((compute_share(run), index, run) for index, run in enumerate(runs))
         while runs and pool.has_free_slot and self._remaining_budget > 0:
             share, index, run = heap[0]
             if run not in runs:
                 heapq.heappop(heap)
                 continue
-            if (current_share := self._compute_share(run)) != share:  # A share only grows in this loop.
+            if (current_share := compute_share(run)) != share:  # A share only grows in this loop.
                 heapq.heapreplace(heap, (current_share, index, run))
                 continue
             if (head := run.graph.peek_ready_task(waiting_sets)) is None:
@@ -157,6 +160,8 @@ class Dispatcher:
             if worker is not None and not is_too_slow:
                 if has_room(worker, task, slot_count):
                     self._start_attempt(run, task, worker, slot_count, "retry" if task.attempt_count else "first")
+                    if worker.slow_until <= now:
+                        self._start_batch(run, task.task_set, worker, min(batch_size - 1, worker.free_slot_count))
                     continue
                 reserved_ids.append(worker.worker_id)
             deferred_tasks.append((run, task))
@@ -165,6 +170,30 @@ class Dispatcher:
         for run, task in deferred_tasks:
             run.graph.enqueue(task)
         return reserved_ids
+
+    def _choose_batch_size(self, runs: Sequence[JobRun]) -> int:
+        """A batch is a small part of a job's share, and leaves ready tasks for all other workers."""
+        pool = self._context.pool
+        if not runs or not (capacity := pool.get_capacity()):
+            return 1
+        max_size = capacity.slot_count // (self._context.config.slots_per_batched_task * len(runs))
+        tasks = (run.graph.peek_ready_task() for run in runs if max_size > 1)
+        ready_count = sum(len(task.task_set.queue) for task in tasks if task)
+        return max(min(max_size, ready_count // len(pool.active_workers), _MAX_BATCH_SIZE), 1)
+
+    def _start_batch(self, run: JobRun, task_set: TaskSet, worker: Worker, task_count: int) -> None:
+        """Starts further tasks on the worker. They share one choice of a job and a worker, and one socket write."""
+        for _ in range(task_count):
+            if not (task := task_set.peek_ready_task()) or is_oversized(task) or not self._queue_policy.is_plain(task):
+                return
+            task_set.dequeue()
+            if not self._postpone_task(run, task):
+                self._start_attempt(run, task, worker, 1, "first")
+
+    def _rank_by_task_size(self, run: JobRun) -> tuple[float, float, int]:
+        """While dispatch is scarcer than slots, long tasks fill the most slots. Each job first gets a few."""
+        size_bytes = task.spec.size_bytes if (task := run.graph.peek_ready_task()) else 0
+        return run.busy_slot_count >= _MAX_BATCH_SIZE, -run.weight, -size_bytes.bit_length()
 
     def _compute_share(self, run: JobRun) -> tuple[float, float, int]:
         """Ties go to the higher priority, and then to the job that has waited longest."""

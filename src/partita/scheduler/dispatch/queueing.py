@@ -85,10 +85,13 @@ class QueuePolicy:
 
     def can_queue(self, task: TaskState) -> bool:
         """Until a task of the set has committed, failures or slow tasks may still change the others."""
+        return bool(task.task_set.manifests) and self.is_plain(task)
+
+    def is_plain(self, task: TaskState) -> bool:
+        """Whether any slot that can run the task's set is as good for it as another."""
         task_set = task.task_set
         return (
-            bool(task_set.manifests)
-            and task_set.has_current_inputs
+            task_set.has_current_inputs
             and not task_set.requirements.resources  # The slot that starts it might have held none.
             and task.slot_count == task_set.slot_count == 1
             and not (

@@ -149,6 +149,10 @@ class WorkerGroup:
     def has_free_slot(self) -> bool:
         return bool(self._workers_by_free_slots)
 
+    @property
+    def is_mostly_free(self) -> bool:
+        return self.count_free_slots() * 8 > (self.get_capacity() or Capacity(0, 0)).slot_count
+
     def count_free_slots(self) -> int:
         return sum(count * len(workers) for count, workers in self._workers_by_free_slots.items())
 

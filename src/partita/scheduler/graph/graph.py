@@ -94,6 +94,8 @@ class JobGraph:
         self.integrity_error: IntegrityError | None = None
         self.is_outdated = False
         """A recomputation has changed the files that the compaction tasks index, or has ended a recursion earlier."""
+        self.has_loaded_tasks = False
+        """An iteration got its tasks from a saved layout since the caller last reset this. Some may be running."""
         self._sink_layout_digest = ""
         self.recovered_task_count = 0
         self.recomputed_task_count = 0
@@ -491,6 +493,7 @@ class JobGraph:
             self._add_sets(task_sets := loop.append_iteration())
             for task_set in task_sets:
                 self._apply_saved_layouts(task_set, self._saved_work)
+                self.has_loaded_tasks |= bool(task_set.tasks)
 
     def _compute(self, task_set: TaskSet, function: Callable[[], Result], apply: Callable[[Result], None]) -> None:
         """The result is discarded if the set's computation is reset before it arrives."""

@@ -4,6 +4,7 @@ import itertools
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from partita.model import thresholds
 from partita.model.plan import BucketedInput, ExchangeInput, FetchInput, KeyRange, Plan, ScanInput, Source, TableSink
@@ -14,6 +15,8 @@ from partita.scheduler.sizing.profile import Keys, SizeProfile, Sizes, build_pro
 
 _MAX_UNPACKED_FILE_COUNT = 16_384
 """The row groups of a file that holds less than one part in this many of its source count as equal in size."""
+_MAX_ALWAYS_UNPACKED_FILE_COUNT = 256
+"""The same, if a sample of that many files has no unequal row groups."""
 _SAMPLED_KEY_COUNT = 16
 _ROWS_PER_PAGE = 1024
 _DECODING_SHARE = 0.3
@@ -70,7 +73,7 @@ def _list_segments(index: SourceIndex, expansion: float) -> tuple[Keys, Sizes]:
     """Return the boundaries of runs of row groups, and the decoded bytes of each run."""
     file_indexes = np.flatnonzero(index.is_read & (np.diff(index.first_keys) > 0))
     first_keys, end_keys = index.first_keys[file_indexes], index.first_keys[file_indexes + 1]
-    is_unpacked = index.file_sizes[file_indexes] >= index.size_bytes / _MAX_UNPACKED_FILE_COUNT
+    is_unpacked = _select_unpacked_files(index, file_indexes)
     counts = np.where(is_unpacked, end_keys - first_keys, 1)
     offsets, is_row_group = counts.cumsum() - counts, is_unpacked.repeat(counts)
     starts = (first_keys - offsets).repeat(counts) + np.arange(counts.sum())
@@ -82,6 +85,22 @@ def _list_segments(index: SourceIndex, expansion: float) -> tuple[Keys, Sizes]:
     sizes[offsets] += thresholds.INPUT_FILE_COST_BYTES
     gaps = np.flatnonzero(starts > np.append(0, ends[:-1]))
     return np.append(0, np.insert(ends, gaps, starts[gaps])), np.insert(sizes, gaps, 0)
+
+
+def _select_unpacked_files(index: SourceIndex, file_indexes: Keys) -> NDArray[np.bool_]:
+    """Unpacking takes 10 microseconds for a file, which was a tenth of a driver's time with 100 jobs."""
+    shares = index.file_sizes[file_indexes] / max(index.size_bytes, 1)
+    is_large, is_candidate = shares >= 1 / _MAX_ALWAYS_UNPACKED_FILE_COUNT, shares >= 1 / _MAX_UNPACKED_FILE_COUNT
+    candidates = file_indexes[is_candidate & ~is_large]
+    if len(candidates) <= _MAX_ALWAYS_UNPACKED_FILE_COUNT:
+        return is_candidate
+    sample = candidates[:: len(candidates) // _MAX_ALWAYS_UNPACKED_FILE_COUNT].tolist()
+    return is_large if all(_are_nearly_equal(index.files[i].row_group_sizes) for i in sample) else is_candidate
+
+
+def _are_nearly_equal(sizes: tuple[int, ...]) -> bool:
+    """The last row group of a file is ordinarily smaller."""
+    return max(sizes) <= 1.5 * min(sizes[:-1] or sizes)
 
 
 def get_exchange_profile(set_input: ResolvedInput) -> SizeProfile:

@@ -1,0 +1,22 @@
+"""Every guarantee holds for a driver that is behind its messages, and for jobs that are recursions."""
+
+from collections import Counter
+
+import pytest
+
+from tests.simulation.schedule import run_schedule
+
+
+@pytest.mark.parametrize(
+    ("options", "required_events"),
+    [
+        ("backlog", ("event with backlog", "dropped heartbeat", "late heartbeat", "returned assignment")),
+        ("recursion", ("iteration attempt", "recomputation", "adopted queue")),
+        ("recursion backlog groups prefixes", ("iteration attempt", "merge group", "prefix", "late heartbeat")),
+    ],
+)
+def test_guarantees_hold(options: str, required_events: tuple[str, ...]) -> None:
+    results = [run_schedule(seed, **{f"has_{name}": True for name in options.split()}) for seed in range(60)]
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+    counters = sum((result.counters for result in results), Counter())
+    assert [event for event in required_events if not counters[event]] == []
