@@ -9,11 +9,9 @@ from pathlib import Path
 
 import xxhash
 
-from partita.execution.direct_io import allocate_pages
+from partita.execution.io_buffers import BUFFER_BYTES, borrow_buffer
 from partita.execution.write_verifier import WriteVerifier
 from partita.files.posix.direct_io import bypass_page_cache
-
-_BUFFER_BYTES = 4 << 20
 
 
 class DurableFileWriter(ExitStack):
@@ -33,7 +31,7 @@ class DurableFileWriter(ExitStack):
         self.callback(os.close, self.descriptor)
         self.size_bytes = 0
         self._hash = xxhash.xxh3_64()
-        self._buffers = [memoryview(allocate_pages(0, _BUFFER_BYTES)).cast("B") for _ in range(2)]
+        self._buffers = [self.enter_context(borrow_buffer()) for _ in range(2)]
         self._buffered_bytes = 0
         self._threads = self.enter_context(ThreadPoolExecutor(4))
         self._verifier = WriteVerifier(path, self.descriptor, is_output, self._threads)
@@ -45,11 +43,11 @@ class DurableFileWriter(ExitStack):
         remaining = memoryview(data).cast("B")
         while remaining:
             start = self._buffered_bytes
-            byte_count = min(len(remaining), _BUFFER_BYTES - start)
+            byte_count = min(len(remaining), BUFFER_BYTES - start)
             self._buffers[0][start : start + byte_count] = remaining[:byte_count]
             self._buffered_bytes += byte_count
             remaining = remaining[byte_count:]
-            if self._buffered_bytes == _BUFFER_BYTES:
+            if self._buffered_bytes == BUFFER_BYTES:
                 self._start_write()
 
     def finish(self, trusted_seconds: float = 0) -> str:

@@ -11,14 +11,14 @@ from pathlib import Path
 import pyarrow as pa
 import xxhash
 
-from partita.execution.direct_io import allocate_pages, read_pages
+from partita.execution.direct_io import read_pages
+from partita.execution.io_buffers import BUFFER_BYTES, borrow_buffer
 from partita.execution.moosefs_checksums import BlockChecksums, has_moosefs_client
 from partita.files.interface import PAGE_BYTES
 from partita.files.posix.direct_io import bypass_page_cache
 from partita.files.posix.file_systems import is_on_network_mount
 from partita.model.errors import StorageUnavailableError
 
-_READ_BYTES = 4 << 20
 _MIN_SYNCED_BYTES = 8 << 20
 _MIN_QUERY_BYTES = 1 << 20
 """Reading a smaller file is faster than querying its stored checksums."""
@@ -40,8 +40,6 @@ class WriteVerifier:
         self._is_remote = is_on_network_mount(str(path))
         self._block_checksums = BlockChecksums() if self._is_remote and has_moosefs_client() else None
         self._written_bytes = self._read_bytes = 0
-        self._buffers = [memoryview(allocate_pages(0, _READ_BYTES)).cast("B") for _ in range(2)]
-        """The allocator reuses memory only within a thread, so the reading threads allocate none."""
         self._read_hash = xxhash.xxh3_64()
         self._pending_read: Future[None] | None = None
 
@@ -80,15 +78,15 @@ class WriteVerifier:
         self._read_back(end)
 
     def _read_back(self, end: int) -> None:
-        if 0 < end - self._read_bytes <= _READ_BYTES:  # Starting a thread would cost a small file more than its read.
-            self._read_hash.update(self._read_extent((self._read_bytes, end), self._buffers[0]))
-            self._read_bytes = end
-        extents = ((start, min(start + _READ_BYTES, end)) for start in range(self._read_bytes, end, _READ_BYTES))
-        requests = zip(extents, itertools.cycle(self._buffers))
-        reads = (self._threads.submit(self._read_extent, extent, buffer) for extent, buffer in requests)
-        for read, _ in itertools.pairwise(itertools.chain(reads, [None])):  # Starts each read one step early.
-            assert read is not None
-            self._read_hash.update(read.result())
+        extents = [(start, min(start + BUFFER_BYTES, end)) for start in range(self._read_bytes, end, BUFFER_BYTES)]
+        with borrow_buffer() as first_buffer, borrow_buffer() as second_buffer:
+            if len(extents) == 1:  # Starting a thread would cost a small file more than its read.
+                self._read_hash.update(self._read_extent(extents.pop(), first_buffer))
+            requests = zip(extents, itertools.cycle((first_buffer, second_buffer)))
+            reads = (self._threads.submit(self._read_extent, extent, buffer) for extent, buffer in requests)
+            for read, _ in itertools.pairwise(itertools.chain(reads, [None])):  # Starts each read one step early.
+                assert read is not None
+                self._read_hash.update(read.result())
         self._read_bytes = end
 
     def _read_extent(self, extent: tuple[int, int], buffer: memoryview) -> pa.Buffer:

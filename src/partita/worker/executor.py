@@ -12,6 +12,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from partita.execution.io_buffers import select_page_size
 from partita.execution.read_errors import list_blocked_reads
 from partita.model.assignment import AttemptFailure
 from partita.model.call_record import RECORD_BYTES, STACK_SIGNAL, TIMEOUT_SIGNAL
@@ -60,6 +61,7 @@ class _Executor:
                 self._prefetcher.start_reads(request)
             else:
                 os.environ.update(request.variables)
+                select_page_size(request.memory_limit_bytes)
                 if request.hides_pandas:
                     sys.meta_path.insert(0, _PandasFilter())
                 if request.assignment.cache_mode != "bypass":

@@ -1,0 +1,47 @@
+import subprocess
+import sys
+
+import pyarrow as pa
+import pytest
+
+from partita.execution.file_writer import DurableFileWriter
+from partita.execution.io_buffers import BUFFER_BYTES, borrow_buffer
+
+
+def get_address(buffer):
+    return pa.py_buffer(buffer).address
+
+
+def test_buffer_is_aligned_to_a_huge_page_and_has_one_borrower():
+    with borrow_buffer() as first, borrow_buffer() as second:
+        assert len(first) == len(second) == BUFFER_BYTES
+        assert get_address(first) % (2 << 20) == 0
+        assert abs(get_address(first) - get_address(second)) >= BUFFER_BYTES
+    with borrow_buffer() as reused:
+        assert reused is first
+
+
+def test_buffer_is_not_reused_after_an_exception():
+    with pytest.raises(OSError), borrow_buffer() as abandoned:
+        raise OSError("a read may still be running")
+    with borrow_buffer() as buffer:
+        assert buffer is not abandoned
+
+
+def test_file_has_no_bytes_of_an_earlier_file(tmp_path):
+    for name, content in {"long": b"a" * (3 * BUFFER_BYTES + 5), "short": b"b" * 7}.items():
+        with DurableFileWriter(tmp_path / name) as file:
+            file.write(content)
+            file.finish()
+        assert (tmp_path / name).read_bytes() == content
+
+
+def test_small_memory_limit_disables_huge_pages():
+    program = """
+import ctypes
+from partita.execution.io_buffers import select_page_size
+for limit_bytes in (500 << 20, 2 << 30, 500 << 20):
+    select_page_size(limit_bytes)
+    print(ctypes.CDLL(None).prctl(42, *[ctypes.c_ulong(0)] * 4))  # PR_GET_THP_DISABLE
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True).split() == ["1", "0", "1"]
