@@ -17,10 +17,11 @@ from partita.duckdb_adapter.script import parse_script
 from partita.model.job import JobHistory
 from partita.model.plan import KeyRange
 from partita.model.settings import JobSettings
-from partita.model.task import FileSnapshot, OutputFile, RowGroups
+from partita.model.task import FileSnapshot, OutputFile, RowGroups, SnapshotBlock
 from partita.planner.planner import plan_job
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.committer import publish_output, stage_output
+from partita.storage.input_summary import summarize_inputs
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
 from partita.storage.staging import PartialOutput, name_output_file
@@ -97,9 +98,10 @@ def main() -> None:
         with measure_step(service, "load saved work", TASK_COUNT):
             assert len(store.load_saved_work().task_records) == TASK_COUNT
         output = link_files_as_tasks(store, arguments.output_files)
+        inputs = summarize_inputs(plan, [[SnapshotBlock.pack(snapshots)]])
         gc.disable()  # The driver, too, collects rarely.
         with measure_step(service, "complete the output"):
-            intent = stage_output(store, 1, spec, plan, output.linked_files, (), [snapshots], output)
+            intent = stage_output(store, 1, spec, plan, output.linked_files, (), inputs, output)
         with measure_step(service, "decide and publish"):
             history = publish_output(store, spec, store.commit_decision(JobHistory(), intent))
         assert history.state == "committed" and len(os.listdir(mount / "output")) == arguments.output_files + 1

@@ -30,7 +30,15 @@ from partita.model.histogram import encode_histogram
 from partita.model.job import EpochRecord, TaskManifest
 from partita.model.plan import ALL_KEYS, InputFile, PlannedJob
 from partita.model.settings import JobSettings
-from partita.model.task import ExchangeFile, FileSnapshot, RowGroups, SnapshotTask, TaskMetrics, TaskResult
+from partita.model.task import (
+    ExchangeFile,
+    FileSnapshot,
+    RowGroups,
+    SnapshotBlock,
+    SnapshotTask,
+    TaskMetrics,
+    TaskResult,
+)
 from partita.storage.cluster import load_secret, read_latest_epoch
 from partita.storage.job_store import JobStore
 from partita.storage.posix import PosixStorage
@@ -105,7 +113,7 @@ class StandInWorker:
                 FileSnapshot(file.path, FILE_BYTES, "", "0" * 16, RowGroups.pack([ROW_COUNT], [FILE_BYTES]))
                 for file in assignment.task.files
             )
-            result = TaskResult(TaskMetrics(), snapshots=snapshots)
+            result = TaskResult(TaskMetrics(), snapshots=SnapshotBlock.pack(snapshots))
         else:
             file = ExchangeFile(attempt.attempt_id, FILE_BYTES, "0" * 16, ROW_COUNT, ALL_KEYS)
             result = TaskResult(TaskMetrics(), {"rows": ROW_COUNT}, ROW_COUNT, (), file, self._histogram)

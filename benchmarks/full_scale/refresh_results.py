@@ -11,7 +11,7 @@ from partita.execution.scan.snapshot_task import snapshot_files
 from partita.model.assignment import Assignment
 from partita.model.plan import ROUTING_KEY_COUNT, KeyRange, PlannedJob, TableSink, TableUpdate
 from partita.model.table import CHANGES_DIRECTORY, FileChange, TableFile
-from partita.model.task import FileSnapshot, QueryTask, RowGroups, SnapshotTask, TaskMetrics, TaskResult
+from partita.model.task import FileSnapshot, QueryTask, RowGroups, SnapshotBlock, SnapshotTask, TaskMetrics, TaskResult
 
 
 def build_result_model(job: PlannedJob, scenario: Scenario, night: int, job_directory: Path) -> ResultModel:
@@ -35,8 +35,8 @@ class RefreshModel(ResultModel):
         if isinstance(task := assignment.task, SnapshotTask) and task.source_index == self._plan.kept_source_index:
             empty, now = RowGroups.pack([], []), int(time.time())
             snapshots = tuple(FileSnapshot(file.path, 0, "", "", empty, checked_at=now) for file in task.files)
-            return TaskResult(TaskMetrics(files_opened=len(snapshots)), snapshots=snapshots)
-        if isinstance(task, SnapshotTask) and task.files[0].table_file:  # It reads no file.
+            return TaskResult(TaskMetrics(files_opened=len(snapshots)), snapshots=SnapshotBlock.pack(snapshots))
+        if isinstance(task, SnapshotTask) and next(iter(task.files)).table_file:  # It reads no file.
             return TaskResult(TaskMetrics(), snapshots=snapshot_files(task, self._plan, None).snapshots)
         result = super().build_result(assignment)
         if isinstance(task, SnapshotTask):  # It opens the catalog and the new files.

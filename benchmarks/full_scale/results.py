@@ -28,6 +28,7 @@ from partita.model.task import (
     OutputFile,
     QueryTask,
     RowGroups,
+    SnapshotBlock,
     SnapshotTask,
     Task,
     TaskMetrics,
@@ -63,9 +64,10 @@ class ResultModel:
 
     def build_result(self, assignment: Assignment) -> TaskResult:
         task, attempt_id = assignment.task, assignment.attempt.attempt_id
+        task = task.unpack_splits() if isinstance(task, QueryTask) else task
         if isinstance(task, SnapshotTask):
             snapshots = tuple(self._build_snapshot(task.source_index, file.path) for file in task.files)
-            return TaskResult(TaskMetrics(files_opened=len(snapshots)), snapshots=snapshots)
+            return TaskResult(TaskMetrics(files_opened=len(snapshots)), snapshots=SnapshotBlock.pack(snapshots))
         if isinstance(task, MergeTask):
             row_count = self._count_live_rows(task.exchange_files, task.key_range)
             file = self._build_exchange_file(task.exchange_index, attempt_id, row_count, task.key_range)

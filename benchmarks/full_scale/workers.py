@@ -36,6 +36,7 @@ from partita.storage.records import encode_record
 from partita.worker import supervisor
 from partita.worker.group_pool import GroupPool
 from partita.worker.pool import ExecutorPool
+from partita.worker.resource_units import ResourceUnits
 from tests.simulation.executor import cut_task
 
 LOSS_SIGNAL_NAME = "lose-workers"
@@ -68,6 +69,7 @@ class SyntheticPool(ExecutorPool):
 
     def __init__(self, process: _Process, slot_count: int, _memory, _identity, report: Callable[[AttemptReport], None]):
         self._slot_count = slot_count
+        self.resource_units = ResourceUnits({})
         self._subtask_logs: dict[str, list[LoggedAttempt]] = {}
         """By the id of the group. They count as winners only if it commits."""
         self._model, self._sampler, self._log, self._calls = process

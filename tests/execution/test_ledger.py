@@ -324,8 +324,8 @@ SUBSTITUTIONS = {
     ),
     "file of a snapshot": (
         "execution.scan.snapshot_task._SnapshotBuilder.build_snapshots",
-        "snapshots=snapshots",
-        "snapshots=snapshots[:1] * 3",
+        "pack(snapshots)",
+        "pack(snapshots[:1] * 3)",
         IDS,
         {},
     ),

@@ -22,6 +22,7 @@ from partita.model.task import (
     OutputFile,
     QueryTask,
     RowGroups,
+    SnapshotBlock,
     SnapshotTask,
     Task,
     TaskMetrics,
@@ -56,7 +57,7 @@ class FakeExecutor:
             snapshots = tuple(
                 FileSnapshot(file.path, sum(sizes), "", "footer", RowGroups.pack(counts, sizes)) for file in task.files
             )
-            return TaskResult(TaskMetrics(), snapshots=snapshots)
+            return TaskResult(TaskMetrics(), snapshots=SnapshotBlock.pack(snapshots))
         if isinstance(task, MergeTask):
             rows = self._read_rows(task.exchange_files, task.key_range)
             metrics = TaskMetrics(files_opened=len(task.exchange_files))

@@ -28,7 +28,7 @@ def test_each_slot_runs_the_fetch_task_whose_input_it_was_asked_to_copy(tmp_path
         item for item in commands if isinstance(item, StartAttempt) and "stage1" in item.assignment.attempt.task_id
     ]
     assert sorted(hints.values()) == list("abbbcc")
-    assert {item.assignment.task.file_splits["rows"]: item.worker_id for item in starts[:6]} == hints
+    assert {tuple(item.assignment.task.file_splits["rows"]): item.worker_id for item in starts[:6]} == hints
     assert [item.assignment.cache_mode for item in starts] == ["read"] * 6 + ["bypass"] * (len(starts) - 6)
     assert [item for item in starts if item.assignment.is_prefetched] == starts[:6]
 

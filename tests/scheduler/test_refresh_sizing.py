@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from partita.model.plan import ALL_KEYS, ExchangeInput, FetchInput, ParquetOptions, TableSink
 from partita.model.settings import JobSettings
 from partita.model.table import TableOutput
-from partita.model.task import FileSnapshot, RowGroups
+from partita.model.task import FileSnapshot, RowGroups, SnapshotBlock
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.results import ResolvedInput, ResolvedSet
@@ -23,7 +23,7 @@ def plan_refresh_tasks(stage, exchange_kinds, profile, row_count, files=()):
     table = TableOutput(1, "refresh", "", 0, "", file_size_bytes=1 << 40)
     sink = TableSink("", plans.COLUMNS, ParquetOptions(), table=table)
     plan = replace(plans.build_plan([stage], exchange_kinds), sink=sink)
-    indexes = SourceIndex(files), ExchangeIndex(())
+    indexes = SourceIndex([SnapshotBlock.pack(files)]), ExchangeIndex(())
     inputs = [ResolvedInput(item, *indexes, profile, "", row_count) for item in stage.inputs]
     profiles = {index: build_input_profile(item, plan) for index, item in enumerate(inputs)}
     planner = StagePlanner(plan, JobSettings(), Capacity(SLOT_COUNT, 4 << 30), SchedulerConfig())

@@ -30,6 +30,7 @@ from partita.model.task import (
     QueryTask,
     Remainder,
     RowGroups,
+    SnapshotBlock,
     SnapshotTask,
     Task,
     TaskMetrics,
@@ -60,7 +61,7 @@ class TaskExecutor:
         if isinstance(task, SnapshotTask):
             self._check_damage([file.path for file in task.files if file.path not in task.defects], SnapshotTask)
             snapshots = tuple(self._take_snapshot(task, file.path) for file in task.files)
-            return TaskResult(TaskMetrics(), snapshots=snapshots)
+            return TaskResult(TaskMetrics(), snapshots=SnapshotBlock.pack(snapshots))
         if isinstance(task, MergeTask):
             routed_rows = self._read_exchange(task.exchange_files, task.key_range)
             file = self._write_exchange(routed_rows)

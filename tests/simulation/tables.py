@@ -35,12 +35,13 @@ from partita.model.plan import (
 from partita.model.settings import JobSettings
 from partita.model.status import JobStatus
 from partita.model.table import FileChange, TableOptions, TableOutput
-from partita.model.task import FileSnapshot, OutputFile, RowGroups
+from partita.model.task import FileSnapshot, OutputFile, RowGroups, SnapshotBlock
 from partita.storage.cleanup import clean_up_job
 from partita.storage.committer import publish_output, stage_output
 from partita.storage.delta import log, vacuum
 from partita.storage.delta.deletion_vectors import FILE_HEADER, frame_bitmap
 from partita.storage.delta.snapshot import read_latest_snapshot
+from partita.storage.input_summary import summarize_inputs
 from partita.storage.job_store import JobStore
 from partita.storage.mount import create_layout
 from partita.storage.staging import LostOutputFilesError
@@ -247,10 +248,10 @@ class TableSchedule:
             if plan.sink.table.operation == "refresh" and self._random.random() < 0.7
         )
         files = [self._write_file(store, ()), *([self._write_file(store, changes)] if changes else ())]
-        snapshots = [[FileSnapshot("", 0, 0, "", RowGroups.pack((), ()), table_file=file) for file in old_files]]
+        snapshots = [FileSnapshot("", 0, "", "", RowGroups.pack((), ()), table_file=file) for file in old_files]
         row_count = _ROW_COUNT + sum(file.live_row_count for file in old_files)
         row_count -= sum(1 if item.vector_offset else old_files[item.file_index].live_row_count for item in changes)
-        return files, [StageLedger(0, "", 1, {}, row_count)], snapshots
+        return files, [StageLedger(0, "", 1, {}, row_count)], summarize_inputs(plan, [[SnapshotBlock.pack(snapshots)]])
 
     def _write_file(self, store: JobStore, changes: tuple[FileChange, ...]) -> OutputFile:
         name = store.storage.generate_token()

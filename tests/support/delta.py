@@ -21,6 +21,7 @@ from partita.model.task import QueryTask
 from partita.planner.planner import plan_job
 from partita.storage.committer import publish_output, stage_output, write_table_checkpoint
 from partita.storage.crash_points import CRASH_POINT_VARIABLE
+from partita.storage.input_summary import summarize_inputs
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
 from partita.storage.submission import build_job_spec, generate_job_id, submit_job
@@ -79,7 +80,13 @@ class TableJob:
             if isinstance(task, QueryTask)
         ]
         intent = stage_output(
-            self.store, 1, self.spec, self.plan, self.tasks.output_files, ledger, self.tasks.snapshots
+            self.store,
+            1,
+            self.spec,
+            self.plan,
+            self.tasks.output_files,
+            ledger,
+            summarize_inputs(self.plan, ([block] for block in self.tasks.snapshots)),
         )
         return self.store.commit_decision(history, intent)
 

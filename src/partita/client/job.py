@@ -235,7 +235,7 @@ class JobClient:
     def find_replaced_files(self) -> dict[str, ObjectVersion]:
         from partita.sources.changes import find_replaced_files  # Imports DuckDB, which other commands do not need.
 
-        job = PlannedJob(self.store.read_plan(), self.store.read_listings())
+        job = PlannedJob(self.store.read_plan(), tuple(map(tuple, self.store.read_listings())))
         return find_replaced_files(job, self.spec.script, self._read_snapshots)
 
     def check_input_was_read(self, history: JobHistory) -> None:

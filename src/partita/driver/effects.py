@@ -4,7 +4,6 @@ import operator
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
-from operator import attrgetter
 from typing import Any
 
 from partita.driver.state_commands import try_publish_run, try_trim_state
@@ -143,9 +142,9 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
 def _finish_input_cleanup(storage: Storage, listings: Iterable[Iterable[InputFile]]) -> None:
     """The trash can hold hard links of committed input files. Their removal sets the change time, so it comes first."""
     files = (file for listing in listings for file in listing)
-    paths = [file.path for file in files if file.footer_hash or (file.table_file and file.planned_version)]
+    linkable_paths = (file.path for file in files if file.footer_hash or (file.table_file and file.planned_version))
     with suppress(OSError, StorageUnavailableError):  # Only reuse by the next job depends on it.
-        if paths and list_discarded_paths(storage):
+        if list_discarded_paths(storage) and (paths := list(linkable_paths)):
             paths = select_paths_on_mount(paths, storage.resolve_path(""))
             infos = storage.run_parallel(storage.get_info, paths, is_latency_bound=True)
             if any(info.link_count > 1 for info in infos):
@@ -167,11 +166,11 @@ def _find_skipped_files(store: JobStore, plan: Plan, saved_work: SavedWork) -> d
     latest_snapshots = {manifest.task_id: files for manifest in manifests if (files := manifest.result.snapshots)}
     defects, job_directory = {}, store.storage.resolve_path(store.job_directory)
     for files in latest_snapshots.values():
-        for file in filter(attrgetter("defect"), files):
+        for path, defect in files.list_defects().items():
             listed_files = [InputFile(other.path, planned_version=other.version) for other in files if other.token]
             with suppress(OSError):  # Tasks then check the file again.
-                if is_defect_current(file.path, file.defect, listed_files, plan, job_directory):
-                    defects[file.path] = file.defect
+                if is_defect_current(path, defect, listed_files, plan, job_directory):
+                    defects[path] = defect
     return defects
 
 
@@ -179,9 +178,9 @@ def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageE
     history = store.read_history(command.history)
     if history == command.history:
         if command.plan.state_policy == "purge":
-            input_paths = (file.path for files in command.snapshots for file in files)
+            input_paths = (file.path for item in command.inputs for file in item.files)
             purge_runs(store.storage, command.plan.sink.path, input_paths)
-        arguments = (command.spec, command.plan, command.output_files, command.row_ledger, command.snapshots)
+        arguments = (command.spec, command.plan, command.output_files, command.row_ledger, command.inputs)
         steps: list[Callable[[], Any]] = [
             partial(stage_output, store, command.epoch, *arguments, command.partial_output),
             partial(_try_write_status, store, history, command.status),

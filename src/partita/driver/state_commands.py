@@ -19,7 +19,8 @@ def try_publish_run(store: JobStore, command: PublishRun) -> None:
     manifest, files = command.scan.build_run(command.selection, command.scanned, command.final)
     producer_name = format_selection_name(command.scanned.name, command.selection.generation)
     with suppress(OSError):
-        if files and sum(file.size_bytes for file in manifest.exchange_files) <= _read_state_limit(store, command):
+        size_bytes = sum(file.size_bytes for file in manifest.exchange_files)
+        if manifest.covered_files and size_bytes <= _read_state_limit(store, command):
             publish_run(store, command.scan.fingerprint, producer_name, manifest, files, command.output_table_path)
 
 

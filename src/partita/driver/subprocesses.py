@@ -25,6 +25,7 @@ from partita.control.spawn import start_module
 from partita.control.threads import start_daemon_call
 from partita.driver.effects import run_storage_command
 from partita.model.errors import StorageUnavailableError
+from partita.model.packed import format_array
 from partita.model.version import __version__
 from partita.scheduler.commands import StorageCommand
 from partita.scheduler.events import StorageCommandFailed, StorageEvent
@@ -33,8 +34,6 @@ from partita.storage.posix import PosixStorage
 _MAX_PROCESS_COUNT = 4
 _PAUSE_POLL_SECONDS = 10.0
 _CHUNK_SIZE = 256
-_ARRAY_32 = b"\xdd"
-"""The MessagePack header of an array with a four-byte length."""
 
 
 @dataclass(eq=False)
@@ -129,7 +128,7 @@ def _encode_value(value: object) -> object:
         return value
     if len(value) <= _CHUNK_SIZE:
         return list(map(_encode_value, value))
-    content = bytearray(_ARRAY_32 + len(value).to_bytes(4))
+    content = bytearray(format_array(b"", len(value)))
     for start in range(0, len(value), _CHUNK_SIZE):
         chunk = value[start : start + _CHUNK_SIZE]
         header_size = len(msgspec.msgpack.encode([None] * len(chunk))) - len(chunk)

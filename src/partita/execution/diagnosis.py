@@ -65,7 +65,7 @@ class _Diagnosis:
     context: TaskContext
 
     def locate_error(self) -> PermanentTaskError | None:
-        splits = self.task.file_splits[self.stage_input.relation]
+        splits = tuple(self.task.file_splits[self.stage_input.relation])
         last_read = [split for split in splits if split.file.path == self.context.last_read_path][:1]
         for split in last_read:
             self.search_columns(split, ())

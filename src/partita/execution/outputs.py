@@ -63,7 +63,7 @@ def get_written_exchange(plan: Plan, exchange_index: int, task: QueryTask | Merg
 
 def _write_exchange_output(batches: Batches, exchange: Exchange, pipeline: Pipeline) -> TaskResult:
     retention = pipeline.stage.retention
-    files = FileRowCounter(retention, *pipeline.task.file_splits.values()) if retention else None
+    files = FileRowCounter(retention, *map(tuple, pipeline.task.file_splits.values())) if retention else None
     cursor, hot_keys = pipeline.session.get_cursor("exchange"), HotKeyCounter(exchange)
     batches = map(copy_views if exchange.hot_key_filter else compact_views, batches)
     batches = filter_hot_keys(batches, exchange, cursor, pipeline.ledger, files, hot_keys.dropped_row_counts)

@@ -51,6 +51,7 @@ from partita.udf.calls import call_state
 
 def execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
     """Returns once the task's files are fsynced. Expected failures raise the errors of partita.model.errors."""
+    task = task.unpack_splits() if isinstance(task, QueryTask) else task
     if isinstance(task, QueryTask) and plan.has_fixed_tasks(task.stage_index):
         return run_with_nominal_memory(lambda task: _execute_task(task, plan, context), task, context)
     if isinstance(task, QueryTask) and plan.stages[task.stage_index].divided_sql and not task.memory_failure_count:

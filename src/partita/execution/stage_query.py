@@ -94,7 +94,7 @@ class StageQuery:
                 self._readers[item] = open_input(item, pipeline)
             else:
                 positions = open_input(item, pipeline) if isinstance(item, FetchInput) else None
-                splits = task.file_splits[item.relation]
+                splits = tuple(task.file_splits[item.relation])
                 self._sources.append(SourceRelation(item, splits, pipeline, positions))
         self._skip_unmatched_blocks()
         self._estimate_progress()

@@ -1,5 +1,6 @@
 """The durable records of a job: its specification, task outcomes, run decisions and output manifest."""
 
+from collections.abc import Sequence
 from typing import Literal, Self
 
 import xxhash
@@ -408,9 +409,11 @@ class ManifestInputFile(Record, frozen=True, array_like=True):
     footer_hash: str
 
 
-class ManifestInput(Record, frozen=True):
+class ManifestInput(Record, frozen=True, omit_defaults=True):
     description: str
     files: tuple[ManifestInputFile, ...]
+    compressed_files: Sequence[bytes] = ()
+    """In place of a long list of files: SnapshotBlock.manifest_entries."""
 
 
 class OutputManifest(Record, frozen=True):

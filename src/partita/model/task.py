@@ -2,17 +2,21 @@
 
 import functools
 import zlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 
 import msgspec
+import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from partita.model.duration_units import DurationField
 from partita.model.error_limit import CallCounts
 from partita.model.file_names import PARQUET_EXTENSION
 from partita.model.ledger import RowSetChecksum
+from partita.model.listing import ListingSlice, hash_paths
 from partita.model.object_version import ObjectVersion
+from partita.model.packed import PackedBlock, encode_item, format_array, hash_values
 from partita.model.plan import InputFile, KeyRange, Sink, TableSink
 from partita.model.record import Record
 from partita.model.state import MapReference
@@ -81,6 +85,46 @@ class FileSnapshot(Record, frozen=True, array_like=True):
         return ObjectVersion(self.size_bytes, self.token)
 
 
+SNAPSHOT_COLUMNS = np.dtype(
+    [
+        *((name, "<u8") for name in ("path_hash", "digest", "version_id")),
+        *((name, "<i8") for name in ("row_count", "size_bytes")),
+        ("row_group_count", "<u4"),
+        ("has_defect", "?"),
+    ]
+)
+"""digest covers the whole FileSnapshot. size_bytes is that of its row groups."""
+
+
+class SnapshotBlock(PackedBlock[FileSnapshot], frozen=True):
+    """The files of one snapshot task. Its worker derives all that the driver and the commit need for each file."""
+
+    packed_columns: bytes = b""
+    manifest_entries: bytes = b""
+    """The zlib-compressed JSON array of a ManifestInputFile for each file without a defect."""
+    decoder = msgspec.msgpack.Decoder(tuple[FileSnapshot, ...])
+
+    @classmethod
+    def pack(cls, files: Sequence[FileSnapshot]) -> "SnapshotBlock":
+        contents, columns = list(map(encode_item, files)), np.empty(len(files), SNAPSHOT_COLUMNS)
+        columns["path_hash"], columns["digest"] = hash_paths(file.path for file in files), hash_values(contents)
+        columns["version_id"] = [file.version_id for file in files]
+        columns["row_count"] = [file.row_groups.row_count for file in files]
+        columns["size_bytes"] = [file.row_groups.size_bytes for file in files]
+        columns["row_group_count"] = [file.row_groups.count for file in files]
+        columns["has_defect"] = [bool(file.defect) for file in files]
+        entries = [(file.path, file.size_bytes, file.token, file.footer_hash) for file in files if not file.defect]
+        return cls.pack_contents(contents, columns.tobytes(), zlib.compress(msgspec.json.encode(entries), 3))
+
+    @property
+    def columns(self) -> NDArray[np.void]:
+        return np.frombuffer(self.packed_columns, SNAPSHOT_COLUMNS)
+
+    def list_defects(self) -> dict[str, str]:
+        """By path."""
+        return {file.path: file.defect for file in self if file.defect} if self.columns["has_defect"].any() else {}
+
+
 class CatalogBlock(Record, frozen=True, array_like=True):
     """The encoded catalog entries of one snapshot task."""
 
@@ -107,6 +151,25 @@ class FileSplit(Record, frozen=True, array_like=True):
         return self.file.version_id * sum(range(first_number + self.row_group_start, first_number + self.row_group_end))
 
 
+class PackedSplits(Record, frozen=True):
+    """The splits of consecutive files, which only the worker decodes. Each file has a row group in key_range."""
+
+    content: bytes
+    """Of a SnapshotBlock."""
+    count: int
+    first_routing_key: int
+    key_range: KeyRange
+
+    def __len__(self) -> int:
+        return self.count
+
+    def __iter__(self) -> Iterator[FileSplit]:
+        first_key, start, end = self.first_routing_key, self.key_range.start, self.key_range.end
+        for file in SnapshotBlock.decoder.decode(format_array(self.content, self.count)):
+            yield FileSplit(file, max(start - first_key, 0), min(end - first_key, file.row_groups.count), first_key)
+            first_key += file.row_groups.count
+
+
 class ExchangeFile(Record, frozen=True, array_like=True):
     """One producer's rows, sorted by routing key, with a block index inside the file."""
 
@@ -121,7 +184,7 @@ class ExchangeFile(Record, frozen=True, array_like=True):
     """For a file of a retained run. row_count then includes the rows that readers mask."""
 
 
-class OutputFile(Record, frozen=True, omit_defaults=True):
+class OutputFile(Record, frozen=True, omit_defaults=True, array_like=True):
     """One file written to the sink."""
 
     path: str
@@ -176,7 +239,7 @@ class SnapshotTask(Record, frozen=True, tag="snapshot"):
     """Reads the version and footer of some files of a source."""
 
     source_index: int
-    files: tuple[InputFile, ...]
+    files: tuple[InputFile, ...] | ListingSlice
     defects: dict[str, str] = {}
     """The files that the job skips, by path."""
     row_groups: dict[str, RowGroups] = {}
@@ -211,7 +274,7 @@ class QueryTask(Record, frozen=True, tag="query"):
 
     stage_index: int
     key_range: KeyRange
-    file_splits: dict[str, tuple[FileSplit, ...]]
+    file_splits: dict[str, tuple[FileSplit, ...] | PackedSplits]
     exchange_files: dict[str, tuple[ExchangeFile, ...]]
     superseded: SupersededResult | None = None
     suspect_path: str | None = None
@@ -223,6 +286,10 @@ class QueryTask(Record, frozen=True, tag="query"):
     writes_run: bool = False
     """The task's exchange file becomes part of a retained run."""
     prefix_policy: PrefixPolicy = "never"
+
+    def unpack_splits(self) -> "QueryTask":
+        """Spares each later use of file_splits the decoding."""
+        return msgspec.structs.replace(self, file_splits={name: tuple(item) for name, item in self.file_splits.items()})
 
 
 class MergeTask(Record, frozen=True, tag="merge"):
@@ -354,7 +421,7 @@ class TaskResult(Record, frozen=True, omit_defaults=True):
     input_row_counts: dict[str, int] = {}
     """By relation name: the delivered rows, and those of a scan that a deletion vector or sample omits."""
     output_row_count: int = 0
-    snapshots: tuple[FileSnapshot, ...] = ()
+    snapshots: SnapshotBlock = SnapshotBlock()
     exchange_file: ExchangeFile | None = None
     """None if the task produced no rows."""
     histogram: KeyHistogram | None = None

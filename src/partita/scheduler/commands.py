@@ -7,10 +7,11 @@ from partita.model.job import JobHistory, JobSpec, StageLedger, TaskManifest, Ta
 from partita.model.plan import Plan, Sink
 from partita.model.record import Record
 from partita.model.status import JobStatus
-from partita.model.task import CatalogBlock, FileSnapshot, FileSplit, OutputFile
+from partita.model.task import CatalogBlock, FileSplit, OutputFile
 from partita.scheduler.graph.layout import StageLayout
 from partita.scheduler.graph.results import SetResult
 from partita.scheduler.graph.retained import RetainedScan
+from partita.storage.input_summary import InputSummary
 from partita.storage.staging import PartialOutput
 from partita.storage.state.file_catalog import CatalogKey
 from partita.storage.state.selection import RunSelection, SelectionRequest
@@ -216,7 +217,7 @@ class CommitJob(StorageCommand, frozen=True):
     plan: Plan
     output_files: Sequence[OutputFile]
     row_ledger: tuple[StageLedger, ...]
-    snapshots: tuple[Sequence[FileSnapshot], ...]
+    inputs: tuple[InputSummary, ...]
     status: JobStatus
     partial_output: PartialOutput | None = None
 

@@ -5,7 +5,8 @@ from typing import Literal
 
 from partita.model.assignment import Attempt, AttemptFailure, AttemptStall, BlockedAttempt, QueueState, StagingDirectory
 from partita.model.job import JobHistory, JobSpec, TaskRecord
-from partita.model.plan import InputFile, Plan
+from partita.model.listing import PackedListing
+from partita.model.plan import Plan
 from partita.model.record import Record
 from partita.model.requirements import Environment
 from partita.scheduler.commands import Compute, StorageCommand
@@ -131,7 +132,7 @@ class HistoryRead(StorageEvent, frozen=True):
 class JobLoaded(StorageEvent, frozen=True):
     spec: JobSpec
     plan: Plan
-    listings: tuple[tuple[InputFile, ...], ...]
+    listings: tuple[PackedListing, ...]
     saved_work: SavedWork
     skipped_files: dict[str, str] = {}
     """The defect of each file that saved_work skips and that has not changed since, by path."""

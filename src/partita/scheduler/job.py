@@ -19,10 +19,13 @@ from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.reporting.saved_times import SetTimes, compute_set_times
 from partita.scheduler.reporting.status import build_job_status
 from partita.scheduler.run import JobRun, stop_attempt
+from partita.storage.input_summary import summarize_inputs
 
 _STALL_GRACE_SECONDS = 2.0
 _MAX_EARLY_RECORDS_PER_EVENT = 256
 _LARGE_JOB_FILE_COUNT = 50_000
+_COMMIT_SECONDS_PER_FILE = 0.001
+"""For this long for each output file, only the job's own CommitJob publishes its intent. After that it may be hung."""
 
 
 class Job:
@@ -41,6 +44,7 @@ class Job:
         self._requests = StorageRequests(job_id, context.outbox, context.config)
         self._history_read_at = context.now
         self._is_history_outdated = False
+        self._commit_deadline = 0.0
         self._stall: Stall | None = None
         self._early_records: deque[tuple[str, TaskRecord]] = deque()
         """With their submission ids. They were reported while the job was loading, so the load may have missed them."""
@@ -80,6 +84,8 @@ class Job:
         match event, self.run:
             case events.StorageCommandFailed(), _:
                 self._handle_unreadable_record(event)
+            case events.HistoryRead(), JobRun(phase="committing") if self._is_being_published(event.history):
+                pass  # A PublishOutput would check every file again, and the job would end only after it.
             case events.HistoryRead(), _:
                 if event.spec is not None and not self._requests.submission_id:
                     self._requests.submission_id, self._spec = event.spec.submission_id, event.spec
@@ -270,20 +276,25 @@ class Job:
         if message := find_job_error(call_counts):
             run.fail(JobError(message))
             return
-        run.phase = "committing"
+        run.phase, output_files = "committing", graph.compaction_set.get_result().output_files
+        self._commit_deadline = self._context.now + _COMMIT_SECONDS_PER_FILE * len(output_files)
         command = commands.CommitJob(
             self.job_id,
             history,
             self._context.epoch,
             run.spec,
             graph.plan,
-            graph.compaction_set.get_result().output_files,
+            output_files,
             tuple(_build_stage_ledger(task_set) for task_set in graph.task_sets if task_set.kind == "query"),
-            tuple(task_set.get_result().source_index.files for task_set in graph.snapshot_sets),
+            summarize_inputs(graph.plan, (item.get_result().source_index.files.blocks for item in graph.snapshot_sets)),
             self.get_status(),
             run.staging.take_output(),
         )
         self._issue(command)
+
+    def _is_being_published(self, history: JobHistory) -> bool:
+        is_committing = self._requests.is_pending(commands.CommitJob) and self._context.now < self._commit_deadline
+        return is_committing and history.state == "publishing"
 
     def _should_retry(self, event: events.StorageCommandFailed) -> bool:
         """A job whose commit is decided cannot fail, so a damaged record stalls it with that reason."""

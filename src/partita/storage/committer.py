@@ -26,7 +26,7 @@ from partita.model.job import (
 from partita.model.plan import Plan, Sink, TableSink
 from partita.model.settings import JobSettings
 from partita.model.table import TableIntent
-from partita.model.task import FileSnapshot, OutputFile
+from partita.model.task import OutputFile
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.commit_tickets import (
@@ -44,6 +44,7 @@ from partita.storage.delta.entry import arrange_version, name_table_file
 from partita.storage.delta.identity import find_applied_write
 from partita.storage.delta.previous_version import prepare_previous_version
 from partita.storage.earlier_commits import add_preconditions, upgrade_intent
+from partita.storage.input_summary import InputSummary
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.layout import SKIPPED_PREFIX, SPEC_NAME, format_link_permit_name
@@ -129,7 +130,7 @@ def stage_output(
     plan: Plan,
     output_files: Sequence[OutputFile],
     row_ledger: Sequence[StageLedger],
-    snapshots: Sequence[Sequence[FileSnapshot]],
+    inputs: Sequence[InputSummary],
     partial_output: PartialOutput | None = None,
 ) -> CommitIntent:
     """Assemble the winners' files, in a new directory unless partial_output can be completed.
@@ -141,7 +142,7 @@ def stage_output(
         writes = {key: replace(write, is_replaced=True).format_text() for key, write in parse_writes(manifest).items()}
         spec = replace(spec, earlier_writes=writes | spec.earlier_writes)
     plan = replace(plan, sink=replace(plan.sink, umask=plan.sink.umask | spec.added_umask))
-    intent = _stage_files(store, epoch, JobResult(spec, plan, output_files, row_ledger, snapshots), partial_output)
+    intent = _stage_files(store, epoch, JobResult(spec, plan, output_files, row_ledger, inputs), partial_output)
     if intent.table is not None:
         return intent
     return replace(intent, directory=prepare_directory_intent(store, spec, intent.commit_id, manifest))

@@ -1,12 +1,9 @@
 """Reads and commits the records of one job."""
 
 import heapq
-import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
-
-import msgspec
 
 from partita.model.errors import CorruptRecordError, EarlierReleaseError, JobNotFoundError, StorageUnavailableError
 from partita.model.input_record import InputRecord
@@ -20,11 +17,13 @@ from partita.model.job import (
     TaskRecord,
     TaskSplit,
 )
+from partita.model.listing import PackedListing
 from partita.model.plan import InputFile, Plan
 from partita.model.plan_summary import ListedFile, PlanSummary, SourceSummary
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
+from partita.storage.listings import decode_listed_files, decode_listings
 from partita.storage.mount_points import check_mounted
 from partita.storage.records import (
     RECOMPUTABLE_RECORD_ERRORS,
@@ -45,10 +44,6 @@ _HIDDEN_RECORD_DELAYS = (0.2, 1.0, 2.0, 4.0, 8.0, 8.0, 8.0)
 """In seconds. Their sum exceeds a FUSE client's cache timeout of up to 30 s for failed lookups."""
 _HIDDEN_RECORD_COMMIT = TaskCommit("unknown", None, "storage error: the task record exists, but its lookup fails")
 _SORT_RUN_LENGTH = 20_000
-_LARGE_LISTING_BYTES = 256 << 10
-"""Stored bytes: 600,000 compressed entries may take less than 2 MB."""
-_large_listing_lock = threading.Lock()
-"""Concurrent decoding would be no faster, and would leave the driver's event loop a smaller share of the GIL."""
 _TASK_CRASH_POINTS = {
     TaskManifest: (CrashPoint.TASK_BEFORE_LINK, CrashPoint.TASK_AFTER_LINK),
     TaskSplit: (CrashPoint.SPLIT_BEFORE_LINK, CrashPoint.SPLIT_AFTER_LINK),
@@ -98,14 +93,9 @@ class JobStore:
             raise EarlierReleaseError(self.job_id)
         return self._read_submitted_record(layout.PLAN_NAME, Plan)
 
-    @translate_storage_errors()
-    def read_listings(self) -> tuple[tuple[InputFile, ...], ...]:
+    def read_listings(self) -> tuple[PackedListing, ...]:
         """Only for a job of this release. gc removes the listings of a finished job."""
-        with self.open_record_directory() as directory:
-            data = directory.read_file(layout.LISTINGS_NAME)
-        path = f"{self.record_directory}/{layout.LISTINGS_NAME}"
-        with _large_listing_lock if len(data) > _LARGE_LISTING_BYTES else nullcontext():
-            return _decode_listings(decode_record(path, data, list[list[msgspec.Raw]]))
+        return decode_listings(*self._read_listing_record())
 
     @translate_storage_errors()
     def read_input_record(self) -> InputRecord | None:
@@ -126,7 +116,7 @@ class JobStore:
 
     def read_submitted_inputs(self) -> list[tuple[SourceSummary, list[ListedFile]]]:
         """For a job of an earlier release. Omits the files of the table that the job replaces."""
-        listings = self._read_submitted_record(layout.LISTINGS_NAME, list[list[ListedFile]])
+        listings = decode_listed_files(*self._read_listing_record())
         inputs = zip(self.read_plan_summary().sources, listings, strict=True)
         return [(source, listing) for source, listing in inputs if source.format != "table"]
 
@@ -303,6 +293,11 @@ class JobStore:
         with self.open_record_directory() as directory:
             return decode_record(f"{self.record_directory}/{name}", directory.read_file(name), record_type)
 
+    @translate_storage_errors()
+    def _read_listing_record(self) -> tuple[str, bytes]:
+        with self.open_record_directory() as directory:
+            return f"{self.record_directory}/{layout.LISTINGS_NAME}", directory.read_file(layout.LISTINGS_NAME)
+
     def _get_submission_id(self) -> str:
         return self.submission_id or self.read_spec().submission_id
 
@@ -341,12 +336,6 @@ class JobStore:
     def _add_decision(self, history: JobHistory, data: bytes) -> JobHistory:
         path = f"{self.record_directory}/{_format_decision_name(history)}"
         return JobHistory((*history.decisions, decode_record(path, data, RunDecision)))
-
-
-def _decode_listings(listings: list[list[msgspec.Raw]]) -> tuple[tuple[InputFile, ...], ...]:
-    """One call that decoded a million entries would hold the GIL, and so the driver's event loop, for a second."""
-    decoder = msgspec.json.Decoder(InputFile)
-    return tuple(tuple(decoder.decode(entry) for entry in listing) for listing in listings)
 
 
 def _format_decision_name(history: JobHistory) -> str:

@@ -20,18 +20,17 @@ from partita.model.job import (
     CommitIntent,
     JobSpec,
     ManifestFile,
-    ManifestInput,
-    ManifestInputFile,
     OutputManifest,
     StageLedger,
     TaskManifest,
 )
 from partita.model.plan import ALL_KEYS, CsvFraming, Plan, Sink, SinkGroup, SinkOutput, TableSink
 from partita.model.table import TableIntent, TableState
-from partita.model.task import FileSnapshot, OutputFile, count_result_rows
+from partita.model.task import OutputFile, count_result_rows
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries
 from partita.storage.crash_points import CrashPoint, reach_crash_point
+from partita.storage.input_summary import InputSummary
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import encode_output_manifest
@@ -58,7 +57,7 @@ class JobResult(NamedTuple):
     output_files: Sequence[OutputFile]
     """They keep their order within one key range."""
     row_ledger: Sequence[StageLedger]
-    snapshots: Sequence[Sequence[FileSnapshot]]
+    inputs: Sequence[InputSummary]
     """By source."""
     has_linked_files: bool = False
 
@@ -209,7 +208,7 @@ def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
 def _encode_manifests(
     result: JobResult, content: StagedContent, intent: CommitIntent, input_record: InputRecord | None
 ) -> dict[str, bytes]:
-    spec, plan, _, row_ledger, snapshots, *_ = result
+    spec, plan, _, row_ledger, inputs, *_ = result
     manifest_files = tuple(itertools.starmap(_describe_output_file, content.files.items()))
     manifest = OutputManifest(
         format_version=FORMAT_VERSION,
@@ -229,15 +228,15 @@ def _encode_manifests(
         row_ledger=tuple(row_ledger),
         files=manifest_files,
         inputs=tuple(
-            ManifestInput(source.description, tuple(_describe_input_file(f) for f in files if not f.defect))
-            for source, files in zip(plan.sources, snapshots, strict=True)
+            summary.build_manifest_input(source.description)
+            for source, summary in zip(plan.sources, inputs, strict=True)
             if content.table_state is None and not source.is_fully_pruned
         ),
         user=spec.user,
         writes=spec.earlier_writes | {spec.job_id: spec.write_identity.format_text()},
         input_record=input_record,
         table=content.table_state,
-        skipped_files={file.path: file.defect for files in snapshots for file in files if file.defect},
+        skipped_files={path: defect for summary in inputs for path, defect in summary.defects.items()},
         sample=next((source.file_sample for source in plan.sources if source.file_sample), None),
         members=tuple(member.name for member in plan.sink.members) if isinstance(plan.sink, SinkGroup) else (),
         csv_framings=_list_csv_framings(plan.sink),
@@ -296,7 +295,3 @@ def _check_file_names(files: Mapping[str, OutputFile], sink: Sink) -> None:
 def _describe_output_file(path: str, file: OutputFile) -> ManifestFile:
     key_range = file.key_range if file.row_count else ALL_KEYS
     return ManifestFile(path, file.size_bytes, file.checksum, file.footer_hash, file.row_count, key_range)
-
-
-def _describe_input_file(snapshot: FileSnapshot) -> ManifestInputFile:
-    return ManifestInputFile(snapshot.path, snapshot.size_bytes, snapshot.token, snapshot.footer_hash)

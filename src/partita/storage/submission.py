@@ -34,6 +34,7 @@ from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.function_files import store_function_files
 from partita.storage.interface import Storage, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
+from partita.storage.listings import encode_listings
 from partita.storage.records import encode_record
 
 _encode_value = msgspec.msgpack.Encoder().encode
@@ -115,7 +116,7 @@ def submit_job(
         files = {
             layout.SPEC_NAME: encode_record(spec),
             layout.PLAN_NAME: encode_record(planned_job.plan),
-            layout.LISTINGS_NAME: encode_record(planned_job.listings),
+            layout.LISTINGS_NAME: encode_listings(planned_job.listings),
         }
         if input_record:
             files[layout.INPUT_RECORD_NAME] = encode_record(input_record)

@@ -8,6 +8,7 @@ from contextlib import ExitStack, contextmanager
 
 import pyarrow.parquet as pq
 import xxhash
+from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.direct_io import read_range
@@ -27,7 +28,7 @@ from partita.model.duration_units import DurationField, deduplicate_durations
 from partita.model.errors import BadFileError, InputFileError
 from partita.model.object_version import ObjectVersion
 from partita.model.plan import InputFile, Plan
-from partita.model.task import FileSnapshot, RowGroups, SnapshotTask, TaskResult
+from partita.model.task import FileSnapshot, RowGroups, SnapshotBlock, SnapshotTask, TaskResult
 from partita.sources.defects import check_bad_file_unchanged, is_defect_current
 from partita.sources.versions import check_listed_version, read_metadata
 from partita.storage.delta.kept_files import confirm_files
@@ -37,6 +38,7 @@ from partita.storage.state.file_catalog import CatalogEntry, compute_catalog_key
 
 def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> TaskResult:
     """Reports all bad files in one error."""
+    task = replace(task, files=tuple(task.files))
     return _SnapshotBuilder(task, plan, context).build_snapshots() if task.files else TaskResult()
 
 
@@ -53,9 +55,9 @@ class _SnapshotBuilder:
 
     def build_snapshots(self) -> TaskResult:
         if self._task.source_index == self._plan.kept_source_index:
-            return TaskResult(snapshots=self._check_kept_files())
+            return TaskResult(snapshots=SnapshotBlock.pack(self._check_kept_files()))
         if self._source.is_replaced_table:
-            return TaskResult(snapshots=tuple(map(_describe_table_file, self._task.files)))
+            return TaskResult(snapshots=SnapshotBlock.pack(list(map(_describe_table_file, self._task.files))))
         versions = self._read_versions()
         entries, checked_paths = self._search_catalogs(versions)
         new_paths = [path for path in versions if path not in entries]
@@ -74,7 +76,7 @@ class _SnapshotBuilder:
         block = encode_block(kept_entries, bool(new_paths)) if kept_entries else None
         durations = (field for field in self._duration_fields if field.path not in self._task.defects)
         return TaskResult(
-            snapshots=snapshots,
+            snapshots=SnapshotBlock.pack(snapshots),
             catalog_block=block,
             duration_fields=deduplicate_durations(select_used_durations(durations, self._source)),
         )
@@ -188,7 +190,7 @@ def _confirm_defects(task: SnapshotTask, found_defects: dict[str, str], plan: Pl
     """A file is skipped once this task commits, so the evidence of an earlier task must still hold."""
     for path, defect in (task.defects | found_defects).items():
         with translate_input_errors(path, context):
-            if is_defect_current(path, defect, task.adjacent_files + task.files, plan, str(context.job_directory)):
+            if is_defect_current(path, defect, (*task.adjacent_files, *task.files), plan, str(context.job_directory)):
                 continue
         if path not in found_defects:
             check_bad_file_unchanged(path, defect)

@@ -10,6 +10,7 @@ import numpy as np
 
 from partita.model.duration_units import check_duration_units
 from partita.model.errors import IntegrityError
+from partita.model.packed import PackedSequence
 from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, KeyRange, Plan, ScanInput
 from partita.model.status import LedgerEntry
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
@@ -34,10 +35,11 @@ def verify_task_set(task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan:
     if task_set.kind == "snapshot":
         file_count = sum(len(task.manifest.result.snapshots) for task in tasks)
         _check_equal(f"files in {task_set.name}", file_count, min(end, plan.sources[task_set.plan_index].file_count))
-        files = (file for task in tasks for file in task.manifest.result.snapshots)
-        for file, listed_file in zip(files, task_set.listing, strict=False):
-            if file.path != listed_file.path:
-                raise IntegrityError(f"{task_set.name} describes {file.path} instead of {listed_file.path}")
+        blocks, listing = [task.manifest.result.snapshots for task in tasks], task_set.listing
+        path_hashes = np.concatenate([block.columns["path_hash"] for block in blocks])
+        for index in np.flatnonzero(path_hashes != listing.path_hashes[:file_count])[:1].tolist():
+            path = PackedSequence(blocks)[index].path
+            raise IntegrityError(f"{task_set.name} describes {path} instead of {listing[index].path}")
         check_duration_units(item for task in tasks for item in task.manifest.result.duration_fields)
         return ()
     entries = [_reconcile_input(task_set, tasks, index, plan) for index in range(len(task_set.inputs))]

@@ -16,7 +16,8 @@ import msgspec
 from partita.model import recursion
 from partita.model.errors import IntegrityError, IterationLimitError
 from partita.model.job import Resumption, TaskManifest, TaskRecord, TaskSplit
-from partita.model.plan import FALLBACK_PREFIX, ROUTING_KEY_COUNT, FetchInput, InputFile, Plan, TableSink
+from partita.model.listing import PackedListing, pack_listing
+from partita.model.plan import FALLBACK_PREFIX, ROUTING_KEY_COUNT, FetchInput, Plan, TableSink
 from partita.model.task import PendingCheck, Remainder
 from partita.scheduler.graph import topology, transitions
 from partita.scheduler.graph.input_checks import plan_check_tasks
@@ -64,7 +65,7 @@ class JobGraph:
     def __init__(
         self,
         plan: Plan,
-        listings: Iterable[Iterable[InputFile]],
+        listings: Iterable[PackedListing],
         saved_work: SavedWork,
         skipped_files: Mapping[str, str],
         options: Resumption,
@@ -74,7 +75,7 @@ class JobGraph:
         self.fallback_reason = saved_work.adaptive_records.get(FALLBACK_RECORD_NAME, b"").decode() or None
         plan, prefix = (plan.apply_fallback(), FALLBACK_PREFIX) if self.fallback_reason else (plan, "")
         self.plan = plan
-        self.listings = [[_replace_version(file, options) for file in listing] for listing in listings]
+        self.listings = [_replace_versions(listing, options) for listing in listings]
         self.max_bad_files = options.max_bad_files
         # Under a lower limit than that of an earlier run, tasks check all files again.
         self.skipped_files = skipped_files if len(skipped_files) <= options.max_bad_files else {}
@@ -206,8 +207,7 @@ class JobGraph:
         if isinstance(record, TaskManifest) and remainder and remainder.key_range.start < task.spec.key_range.end:
             return self._replace_by_prefix(task, record, remainder)
         if isinstance(record, TaskManifest) and not task_set.is_outdated(task, record):
-            listing = self.listings[task_set.plan_index] if task_set.kind == "snapshot" else ()
-            task_set.commit_task(task, share_repeated_values(record, task.spec, listing))
+            task_set.commit_task(task, share_repeated_values(record, task.spec))
             for path, _ in list_file_sizes(record):
                 self.tasks_by_path[path] = task
             if not task_set.has_unfinished_tasks:
@@ -319,7 +319,7 @@ class JobGraph:
 
     def free_memory(self) -> None:
         """A computation for a graph that is no longer used. Freeing millions of objects at once would hold the GIL."""
-        containers: list[Any] = [*self.listings, self.tasks_by_path, self._saved_records]
+        containers: list[Any] = [self.tasks_by_path, self._saved_records]
         for task_set in self.task_sets:
             task_set.resolved = task_set.result = None
             containers += [task_set.queue, task_set.tasks_by_key, task_set.tasks, task_set.manifests]
@@ -547,6 +547,8 @@ def _can_add_to_output(task_set: TaskSet, plan: Plan) -> bool:
     return stage.output_exchange_index is None and stage.is_row_wise and isinstance(stage.inputs[0], FetchInput)
 
 
-def _replace_version(file: InputFile, options: Resumption) -> InputFile:
-    version = options.replaced_files.get(file.path)
-    return msgspec.structs.replace(file, planned_version=version) if version else file
+def _replace_versions(listing: PackedListing, options: Resumption) -> PackedListing:
+    if not (versions := options.replaced_files):
+        return listing
+    files = (msgspec.structs.replace(f, planned_version=versions[f.path]) if f.path in versions else f for f in listing)
+    return pack_listing(files)

@@ -2,21 +2,20 @@
 
 import bisect
 import copy
-import itertools
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
+from typing import Any
 
-import msgspec
 import numpy as np
 import numpy.typing as npt
-from xxhash import xxh3_64_intdigest
 
+from partita.model.packed import PackedSequence
 from partita.model.plan import ALL_KEYS, KeyRange
-from partita.model.task import ExchangeFile, FileSnapshot, FileSplit
+from partita.model.task import ExchangeFile, FileSplit, PackedSplits, SnapshotBlock
 from partita.scheduler.sizing.profile import Keys
 
-_CHUNK_FILE_COUNT = 512
-"""Several passes over a chunk stay in the CPU cache, and none holds the GIL for long."""
+_MIX_MULTIPLIERS = (0xBF58476D1CE4E5B9, 0x94D049BB133111EB)
+"""Those of SplitMix64. They tie the digest of a file to its routing key."""
 
 
 class RangeIndex:
@@ -63,28 +62,26 @@ class ExchangeIndex:
 class SourceIndex:
     """The snapshot of a source. Its routing keys are the indexes of its row groups."""
 
-    def __init__(self, files: Sequence[FileSnapshot]) -> None:
-        self.files = files
-        group_counts, self._row_counts, self.file_sizes = (np.empty(len(files), np.int64) for _ in range(3))
-        digests, self.is_read = np.empty(len(files), np.uint64), np.empty(len(files), bool)
+    def __init__(self, blocks: Iterable[SnapshotBlock]) -> None:
+        self.files = PackedSequence(blocks)
+        self._row_counts = self._join_column("row_count")
+        self.file_sizes: npt.NDArray[np.int64] = self._join_column("size_bytes")
+        self.is_read = ~self._join_column("has_defect")
         """False for a file that tasks do not read: a bad one, or one that a retained run covers."""
-        first_key = 0
-        for start in range(0, len(files), _CHUNK_FILE_COUNT):
-            rows = slice(start, start + _CHUNK_FILE_COUNT)
-            row_groups = [file.row_groups for file in files[rows]]
-            group_counts[rows] = counts = [item.count for item in row_groups]
-            self._row_counts[rows] = [item.row_count for item in row_groups]
-            self.file_sizes[rows] = [item.size_bytes for item in row_groups]
-            self.is_read[rows] = [not file.defect for file in files[rows]]
-            *keys, first_key = itertools.accumulate(counts, initial=first_key)
-            contents = map(msgspec.msgpack.encode, zip(files[rows], keys, strict=True))
-            digests[rows] = np.fromiter(map(xxh3_64_intdigest, contents), np.uint64)
         self.size_bytes = int(self.file_sizes.sum())
-        self.row_count = int(self._row_counts[self.is_read].sum())
-        self.first_keys: Keys = np.append(0, group_counts.cumsum())
+        self.row_count = int(self._row_counts.sum(where=self.is_read))
+        self.first_keys: Keys = np.append(0, self._join_column("row_group_count").cumsum(dtype=np.int64))
         """The routing key of each file's first row group, then the number of row groups."""
         self.row_group_count = int(self.first_keys[-1])
+        self.has_splits = self.is_read & (np.diff(self.first_keys) > 0)
+        digests = self._join_column("digest") ^ self.first_keys[:-1].view(np.uint64)
+        for multiplier in _MIX_MULTIPLIERS:
+            digests *= np.uint64(multiplier)
+            digests ^= digests >> np.uint64(32)
         self._digest_sums = np.append(np.uint64(0), digests.cumsum())
+
+    def _join_column(self, name: str) -> npt.NDArray[Any]:
+        return np.concatenate([block.columns[name] for block in (SnapshotBlock(), *self.files.blocks)])
 
     @cached_property
     def bucket_ranges(self) -> list[KeyRange]:
@@ -100,8 +97,8 @@ class SourceIndex:
 
     @cached_property
     def version_ids(self) -> npt.NDArray[np.uint64]:
-        """Parallel to files. The first access takes about a microsecond per file."""
-        return np.fromiter((file.version_id for file in self.files), np.uint64, len(self.files))
+        """Parallel to files."""
+        return self._join_column("version_id")
 
     def exclude_files(self, index_arrays: Sequence[Keys]) -> "SourceIndex":
         """Return the index of a scan that omits these files. All files keep their routing keys."""
@@ -109,7 +106,7 @@ class SourceIndex:
             return self
         index, is_included = copy.copy(self), np.ones(len(self.files), bool)
         is_included[np.concatenate(index_arrays)] = False
-        index.is_read = self.is_read & is_included
+        index.is_read, index.has_splits = self.is_read & is_included, self.has_splits & is_included
         index.row_count = int(self._row_counts[index.is_read].sum())
         index.size_bytes = int(self.file_sizes[is_included].sum())
         index._digest_sums = np.cumsum(np.append(np.uint64(0), np.diff(self._digest_sums) * is_included))
@@ -129,20 +126,27 @@ class SourceIndex:
         first_index, last_index = self.find_files(key_range)
         splits = []
         indexes = self.is_read[first_index:last_index].nonzero()[0] + first_index
-        for index, first_key in zip(indexes.tolist(), self.first_keys[indexes].tolist(), strict=True):
-            file = self.files[index]
+        for file, first_key in zip(self.files.select_items(indexes), self.first_keys[indexes].tolist(), strict=True):
             start = max(key_range.start - first_key, 0)
             end = min(key_range.end - first_key, file.row_groups.count)
             if start < end:
                 splits.append(FileSplit(file, start, end, first_key))
         return tuple(splits)
 
+    def pack_splits(self, key_range: KeyRange) -> tuple[FileSplit, ...] | PackedSplits:
+        """Like select_row_groups, but decodes no file if the range omits none."""
+        start, end = self.find_files(key_range)
+        if start == end or 0 in self.has_splits[start:end].tobytes():
+            return self.select_row_groups(key_range)
+        return PackedSplits(self.files.get_content(start, end), end - start, self.first_keys.data[start], key_range)
+
     def select_bucketed_files(self, key_range: KeyRange) -> tuple[FileSplit, ...]:
         """Whole files whose range of hashed keys overlaps key_range."""
+        indexes = self._bucket_index.find_overlapping(key_range)
         return tuple(
-            FileSplit(file, 0, file.row_groups.count, int(self.first_keys[index]))
-            for index in self._bucket_index.find_overlapping(key_range).tolist()
-            if (file := self.files[index]).row_groups.count and not file.defect
+            FileSplit(file, 0, file.row_groups.count, first_key)
+            for file, first_key in zip(self.files.select_items(indexes), self.first_keys[indexes].tolist(), strict=True)
+            if file.row_groups.count and not file.defect
         )
 
     def find_files(self, key_range: KeyRange) -> tuple[int, int]:

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from partita.model.job import TaskManifest
 from partita.model.ledger import RowSetChecksum, StepStatus
-from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, InputFile, KeyRange, StageInput
+from partita.model.listing import PackedListing
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, KeyRange, StageInput
 from partita.model.status import HotKey, LedgerEntry
-from partita.model.task import ExchangeFile, FileSnapshot, OutputFile, PendingCheck, SnapshotTask
+from partita.model.task import ExchangeFile, OutputFile, PendingCheck, SnapshotTask
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
 from partita.scheduler.graph.input_checks import build_check_task
 from partita.scheduler.graph.layout import TaskSpec
@@ -85,7 +86,7 @@ class ResolvedSet:
     """The decoded bytes of each partitioned input, by input index."""
     sink_files: tuple[OutputFile, ...]
     """The input of the compaction set, by partition directory and then in row order."""
-    listing: Sequence[InputFile] = ()
+    listing: PackedListing = field(default_factory=lambda: PackedListing(()))
     """The input of a snapshot set."""
     skipped_files: Mapping[str, str] = field(default_factory=dict)
     pending_checks: tuple[PendingCheck, ...] = ()
@@ -121,9 +122,10 @@ class ResolvedSet:
         )
 
     def build_snapshot_task(self, key_range: KeyRange) -> SnapshotTask:
-        files = tuple(self.listing[key_range.start : key_range.end])
-        defects = {file.path: self.skipped_files[file.path] for file in files if file.path in self.skipped_files}
-        start, end = key_range.start, key_range.end
+        start, end, skipped_files = key_range.start, key_range.end, self.skipped_files
+        files = self.listing.get_slice(start, end)
+        paths = (file.path for file in (files if skipped_files else ()))
+        defects = {path: skipped_files[path] for path in paths if path in skipped_files}
         adjacent_files = (*self.listing[max(start - 1, 0) : start], *self.listing[end : end + 1])
         return SnapshotTask(self.plan_index, files, defects, adjacent_files=adjacent_files)
 
@@ -140,15 +142,9 @@ def list_file_sizes(manifest: TaskManifest) -> list[tuple[str, int]]:
     return [(file.path, file.size_bytes) for file in manifest.result.files]
 
 
-def share_repeated_values(manifest: TaskManifest, spec: TaskSpec, listing: Sequence[InputFile]) -> TaskManifest:
-    """Return an equal manifest that takes its paths and key ranges from the listing and spec, to save memory."""
+def share_repeated_values(manifest: TaskManifest, spec: TaskSpec) -> TaskManifest:
+    """Return an equal manifest that shares its key ranges and names with spec and with others, to save memory."""
     result, key_ranges = manifest.result, {spec.key_range: spec.key_range}
-    listed_files = {file.path: file for file in listing[spec.key_range.start : spec.key_range.end]}
-
-    def share_snapshot(file: FileSnapshot) -> FileSnapshot:
-        if (listed := listed_files.get(file.path)) is None or listed.table_file != file.table_file:
-            return file
-        return replace(file, path=listed.path, table_file=listed.table_file)
 
     def share_output(file: OutputFile) -> OutputFile:
         return replace(
@@ -162,7 +158,6 @@ def share_repeated_values(manifest: TaskManifest, spec: TaskSpec, listing: Seque
 
     result = replace(
         result,
-        snapshots=tuple(map(share_snapshot, result.snapshots)),
         output_files=tuple(map(share_output, result.output_files)),
         file_row_checksums=result.file_row_checksums or EMPTY_DICT,
     )

@@ -1,6 +1,6 @@
 """The computations for a retained stage: what its selected runs contribute, and the run that it adds."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -92,7 +92,7 @@ class RetainedScan(NamedTuple):
 
     def build_run(
         self, selection: RunSelection, scanned: SetResult, final: SetResult
-    ) -> tuple[RunManifest, Sequence[FileSnapshot]]:
+    ) -> tuple[RunManifest, Iterator[FileSnapshot]]:
         """final is scanned, or its merge with the compacted runs. Also return the files that the run covers."""
         listed, exchange_index = self.list_files(), self.plan.stages[self.stage_index].output_exchange_index
         assert final.profile is not None and exchange_index is not None
@@ -117,7 +117,7 @@ class RetainedScan(NamedTuple):
             _build_histogram(final.profile, bucket_count),
             bucket_count,
         )
-        return manifest, [listed.files[index] for index in indexes.tolist()]
+        return manifest, listed.files.select_items(indexes)
 
 
 def _shift_fingerprints(fingerprints: Integers, row_group_counts: Integers) -> Integers:

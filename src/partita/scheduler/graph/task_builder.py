@@ -15,6 +15,7 @@ from partita.model.task import (
     GroupTask,
     MergeTask,
     OutputFile,
+    PackedSplits,
     PrefixPolicy,
     QueryTask,
     SnapshotTask,
@@ -44,7 +45,7 @@ def build_task(task: TaskState, plan: Plan, config: SchedulerConfig) -> Task:
         return build_check_task(task_set.pending_checks, key_range)
     if task_set.kind == "compaction":
         return CompactionTask(task_set.sink_files[key_range.start : key_range.end])
-    file_splits: dict[str, tuple[FileSplit, ...]] = {}
+    file_splits: dict[str, tuple[FileSplit, ...] | PackedSplits] = {}
     exchange_files: dict[str, tuple[ExchangeFile, ...]] = {}
     for input_index, set_input in enumerate(task_set.inputs):
         declaration = set_input.declaration
@@ -53,7 +54,7 @@ def build_task(task: TaskState, plan: Plan, config: SchedulerConfig) -> Task:
             splits = itertools.chain.from_iterable(map(set_input.source_index.select_row_groups, ranges))
             file_splits[declaration.relation] = tuple(splits)
         elif isinstance(declaration, ScanInput | FetchInput):
-            file_splits[declaration.relation] = set_input.source_index.select_row_groups(key_range)
+            file_splits[declaration.relation] = set_input.source_index.pack_splits(key_range)
         if isinstance(declaration, BucketedInput):
             file_splits[declaration.relation] = set_input.source_index.select_bucketed_files(key_range)
         if isinstance(declaration, ExchangeInput | FetchInput):
@@ -88,7 +89,7 @@ def _build_group_task(task: TaskState, group: GroupSpec, plan: Plan) -> GroupTas
         loads = [CopyTask(key_range, files[start:end]) for start, end in itertools.pairwise(bounds)]
     else:
         relation, source = task_set.inputs[0].declaration.relation, task_set.inputs[0].source_index
-        loads = [QueryTask(index, item, {relation: source.select_row_groups(item)}, {}) for item in ranges]
+        loads = [QueryTask(index, item, {relation: source.pack_splits(item)}, {}) for item in ranges]
         index, ranges = plan.stages[index].output_exchange_indexes[0], list_key_ranges(ALL_KEYS, group.exchange_cuts)
     merges = tuple(MergeTask(index, item, (), task.task_set.writes_run) for item in ranges)
     return GroupTask(tuple(loads), merges, max(task.spec.slot_bytes // 2, 1))

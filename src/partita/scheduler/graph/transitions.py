@@ -91,7 +91,7 @@ def build_set_result(
         exchange_fingerprint=next(iter(fingerprints), None),
         input_row_counts={**input_row_counts, **{entry.relation: entry.read_row_count for entry in ledger}},
         output_row_count=sum(result.output_row_count for result in results),
-        source_index=SourceIndex([file for result in results for file in result.snapshots]),
+        source_index=SourceIndex(result.snapshots for result in results) if resolved.kind == "snapshot" else _NO_SOURCE,
         exchange_files=exchange_files,
         output_files=output_files,
         profile=histograms[0].build_profile() if histograms else profile,

@@ -17,6 +17,8 @@ _MAX_UNPACKED_FILE_COUNT = 16_384
 """The row groups of a file that holds less than one part in this many of its source count as equal in size."""
 _MAX_ALWAYS_UNPACKED_FILE_COUNT = 256
 """The same, if a sample of that many files has no unequal row groups."""
+MAX_SEGMENT_COUNT = 1 << 20
+"""The profile of a source with more files treats each few of them as one."""
 _SAMPLED_KEY_COUNT = 16
 _ROWS_PER_PAGE = 1024
 _DECODING_SHARE = 0.3
@@ -71,7 +73,13 @@ def _estimate_fetch_costs(set_input: ResolvedInput, boundaries: Keys, sizes: Siz
 
 def _list_segments(index: SourceIndex, expansion: float) -> tuple[Keys, Sizes]:
     """Return the boundaries of runs of row groups, and the decoded bytes of each run."""
-    file_indexes = np.flatnonzero(index.is_read & (np.diff(index.first_keys) > 0))
+    if (step := math.ceil(len(index.files) / MAX_SEGMENT_COUNT)) > 1:
+        first_indexes = np.arange(0, len(index.files), step)
+        file_costs = (index.file_sizes * expansion + thresholds.INPUT_FILE_COST_BYTES) * index.has_splits
+        first_indexes = first_indexes[np.diff(index.first_keys[first_indexes], append=index.row_group_count) > 0]
+        costs = np.add.reduceat(file_costs, first_indexes)
+        return np.append(index.first_keys[first_indexes], index.row_group_count), costs
+    file_indexes = np.flatnonzero(index.has_splits)
     first_keys, end_keys = index.first_keys[file_indexes], index.first_keys[file_indexes + 1]
     is_unpacked = _select_unpacked_files(index, file_indexes)
     counts = np.where(is_unpacked, end_keys - first_keys, 1)
@@ -79,7 +87,7 @@ def _list_segments(index: SourceIndex, expansion: float) -> tuple[Keys, Sizes]:
     starts = (first_keys - offsets).repeat(counts) + np.arange(counts.sum())
     ends = np.where(is_row_group, starts + 1, end_keys.repeat(counts))
     sizes = index.file_sizes[file_indexes].repeat(counts).astype(np.float64)
-    row_group_sizes = (index.files[file_index].row_group_sizes for file_index in file_indexes[is_unpacked].tolist())
+    row_group_sizes = (file.row_group_sizes for file in index.files.select_items(file_indexes[is_unpacked]))
     sizes[is_row_group] = np.fromiter(itertools.chain.from_iterable(row_group_sizes), np.float64)
     sizes *= expansion
     sizes[offsets] += thresholds.INPUT_FILE_COST_BYTES

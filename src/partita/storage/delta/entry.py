@@ -29,11 +29,11 @@ from partita.storage.staging import JobResult, StagedContent, format_file_stem
 
 
 def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
-    spec, plan, output_files, row_ledger, snapshots, *_ = result
+    spec, plan, output_files, row_ledger, inputs, *_ = result
     assert isinstance(plan.sink, TableSink)
     table = plan.sink.table
     compared_files, removed_files = (
-        [item.table_file for item in (() if index is None else snapshots[index]) if item.table_file]
+        [item.table_file for item in (() if index is None else inputs[index].files) if item.table_file]
         for index in (table.table_source_index, table.removed_source_index)
     )
     version = _VersionBuilder(table, commit_id, compared_files, removed_files.copy())

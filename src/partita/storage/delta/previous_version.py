@@ -49,7 +49,7 @@ def _check_kept_files(store: JobStore, table: Storage, sink: TableSink, result: 
         previous_files = dict(enumerate(read_snapshot(table, "", sink.table.version - 1).files))
         remedy = "Restore it and resume the job, or write the table again with --overwrite."
     else:
-        items = enumerate(result.snapshots[source_index])
+        items = enumerate(result.inputs[source_index].files)
         previous_files = {i: file for i, item in items if (file := item.table_file) and not file.is_rejected}
         remedy = "Restore it and resume the job, or move it out of the table and submit a new job."
     intact_paths = _list_confirmed_paths(store, sink, result)
@@ -69,7 +69,7 @@ def _list_confirmed_paths(store: JobStore, sink: TableSink, result: JobResult) -
     if index is None or any(isinstance(item, Resumption) for item in store.read_existing_history().decisions):
         return set()
     prefix, now = f"{result.plan.sources[index].description}/", time.time()
-    items = (item for item in result.snapshots[index] if abs(now - item.checked_at) < _MAX_CHECK_AGE_SECONDS)
+    items = (item for item in result.inputs[index].files if abs(now - item.checked_at) < _MAX_CHECK_AGE_SECONDS)
     return {item.path.removeprefix(prefix) for item in items}
 
 
@@ -89,7 +89,7 @@ def _prepare_full_refresh(store: JobStore, table: Storage, sink: TableSink, resu
                 f"cannot write the checkpoint that precedes a full refresh of {sink.path}: {reason}\n"
                 "Repair that and resume the job, or write the table to another path."
             ) from error
-    items = () if source_index is None else result.snapshots[source_index]
+    items = () if source_index is None else result.inputs[source_index].files
     removed_files = {_identify_file(item.table_file) for item in items if item.table_file}
     if not removed_files.issuperset(map(_identify_file, read_snapshot(table, "", version).files)):
         raise PlanningError(f"the log of {sink.path} changed after planning. Run the job with a new --job-id.")

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from partita.model.packed import PackedSequence
 from partita.model.position_map import Integers
 from partita.model.task import FileSnapshot
 from partita.storage.state.runs import CachedExchange
@@ -20,7 +21,7 @@ _MAX_RUN_COUNT = 12
 class ListedFiles(NamedTuple):
     """The snapshot of a retained stage's source. The arrays are parallel to files."""
 
-    files: Sequence[FileSnapshot]
+    files: PackedSequence[FileSnapshot]
     file_ids: NDArray[np.uint64]
     first_keys: Integers
     row_group_counts: Integers

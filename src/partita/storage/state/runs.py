@@ -1,7 +1,7 @@
 """The stored form of a retained run: links to one job's exchange files, and the file versions that they cover."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -75,7 +75,7 @@ def publish_run(
     fingerprint: str,
     producer_name: str,
     manifest: RunManifest,
-    files: Sequence[FileSnapshot],
+    files: Iterable[FileSnapshot],
     output_table_path: str,
 ) -> None:
     """Replace the run that the job has published under producer_name, unless that is equal. Raises OSError."""
@@ -86,12 +86,12 @@ def publish_run(
         if entry.key == key:
             return
         state.remove_unless_used(entry, store.job_id)  # One of its files was lost, or it covers a bad file.
-    inputs = msgspec.msgpack.encode(([file.path for file in files], [file.size_bytes for file in files]))
+    sizes = {file.path: file.size_bytes for file in files}
+    inputs = msgspec.msgpack.encode((paths := list(sizes), list(sizes.values())))
     linked_sizes = {f"{store.job_directory}/{file.path}": file.size_bytes for file in manifest.exchange_files}
     contents = {_MANIFEST_NAME: content, _INPUTS_NAME: zlib.compress(inputs, 1)}
     if output_table_path:
         contents[format_table_marker(output_table_path)] = b""
-    paths = [file.path for file in files]
     if not is_purged(store.storage, store.job_directory, paths):
         entry = state.publish_entry(key, contents, linked_sizes)
         if is_purged(store.storage, store.job_directory, paths):  # Its listing may have preceded the publication.
