@@ -52,6 +52,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a new directory")
     parser.add_argument("--rows", type=int, default=100_000)
     parser.add_argument("--row-seconds", type=float, default=0.001)
+    parser.add_argument("--cases", nargs="+", default=["resources", "cache"])
     arguments = parser.parse_args()
     (directory := arguments.directory.absolute()).mkdir()
     for index in range(10):
@@ -62,8 +63,15 @@ def main() -> None:
         cluster.start_worker(4, resources="gpu=4")
         cluster.wait_for_workers(2)
         pages, options = f"FROM '{directory}/pages/*.parquet'", {"resources": {"gpu": 1}, "batch_size": 64}
-        for index in range(3):
-            run_job(cluster, f"four-units-{index}", pages, arguments.row_seconds, **options)
+        if "resources" in arguments.cases:
+            run_job(cluster, "resources", pages, arguments.row_seconds, **options)
+        if "cache" in arguments.cases:
+            options |= {"cache": True, "version": "1"}
+            run_job(cluster, "first-night", pages, arguments.row_seconds, **options)
+            write_pages(directory / "pages/new.parquet", arguments.rows, arguments.rows * 102 // 100, 90)
+            duckdb.execute(f"COPY (SELECT id % 7 AS host, * {pages} ORDER BY hash(id)) TO '{directory}/all.parquet'")
+            for name in ("rewritten-with-new-texts", "unchanged"):
+                run_job(cluster, name, f"FROM '{directory}/all.parquet'", arguments.row_seconds, **options)
 
 
 if __name__ == "__main__":

@@ -27,7 +27,7 @@ def cluster(tmp_path):
         yield cluster
 
 
-def submit_job(session, directory):
+def submit_job(session, directory, **options):
     """The function logs "DEVICES ROW_COUNT" for each call, and waits while the file "paused" exists."""
     directory = str(directory)
 
@@ -43,8 +43,11 @@ def submit_job(session, directory):
                 time.sleep(0.02)
         return pc.utf8_length(texts)
 
-    session.create_function("score", score, ["VARCHAR"], "BIGINT", kind="arrow", resources={"gpu": 1}, batch_size=50)
-    return session.sql(QUERY.format(score="score", directory=directory)).write_parquet(f"{directory}/out/a", wait=False)
+    options |= {"kind": "arrow", "resources": {"gpu": 1}, "batch_size": 50}
+    session.create_function("score", score, ["VARCHAR"], "BIGINT", **options)
+    return session.sql(QUERY.format(score="score", directory=directory)).write_parquet(
+        f"{directory}/out/a", wait=False, overwrite=True
+    )
 
 
 def read_calls(directory):
@@ -53,8 +56,8 @@ def read_calls(directory):
 
 
 def assert_output_is_exact(directory):
-    expected = duckdb.sql(QUERY.format(score="length", directory=directory) + " ORDER BY id").fetchall()
-    assert duckdb.sql(f"FROM '{directory}/out/a/*.parquet' ORDER BY id").fetchall() == expected
+    expected = duckdb.sql(QUERY.format(score="length", directory=directory) + " ORDER BY ALL").fetchall()
+    assert duckdb.sql(f"FROM '{directory}/out/a/*.parquet' ORDER BY ALL").fetchall() == expected
 
 
 def test_job_stalls_until_a_worker_has_the_resource_and_then_holds_distinct_units(cluster, tmp_path):
@@ -84,7 +87,7 @@ def test_result_is_exact_after_the_loss_of_workers_and_the_driver(cluster, tmp_p
     (tmp_path / "paused").touch()
     worker = cluster.start_worker(2, resources="gpu=2")
     with partita.connect(cluster.storage.directory) as session:
-        job = submit_job(session, tmp_path)
+        job = submit_job(session, tmp_path, cache=True, version="1")
         wait_until(lambda: read_calls(tmp_path), "the function is called")
         worker.kill()
         cluster.workers[0].kill()
@@ -95,6 +98,12 @@ def test_result_is_exact_after_the_loss_of_workers_and_the_driver(cluster, tmp_p
         cluster.wait_for_workers(1)
         (tmp_path / "paused").unlink()
         job.wait()
+    assert_output_is_exact(tmp_path)
+    (tmp_path / "calls").unlink()
+    duckdb.execute(f"COPY (SELECT 1 AS id, 'new ' || range AS text FROM range(60)) TO '{tmp_path}/new.parquet'")
+    with partita.connect(cluster.storage.directory) as session:
+        submit_job(session, tmp_path, cache=True, version="1").wait()
+    assert sum(count for _, count in read_calls(tmp_path)) == 60
     assert_output_is_exact(tmp_path)
 
 
@@ -127,8 +136,12 @@ def test_invalid_resource_is_refused(tmp_path, arguments, message):
 
 
 @pytest.mark.parametrize(
-    "options", [{"resources": {"gpu": 0.5}}, {"resources": "gpu"}, {"batch_size": 4096}, {"batch_size": 8}]
+    "options",
+    [{"resources": {"gpu": 0.5}}, {"resources": "gpu"}, {"batch_size": 4096}, {"batch_size": 8}, {"cache": True}],
 )
 def test_invalid_function_option_is_refused(cluster, options):
-    with partita.connect(cluster.storage.directory) as session, pytest.raises(partita.UsageError, match=r"gpu|batch_s"):
+    with (
+        partita.connect(cluster.storage.directory) as session,
+        pytest.raises(partita.UsageError, match=r"gpu|batch_s|version"),
+    ):
         session.create_function("score", abs, ["BIGINT"], "BIGINT", **options)

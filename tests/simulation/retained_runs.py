@@ -26,10 +26,14 @@ def run_jobs_with_state(world: World) -> None:
     )
     cluster = Cluster(world, worker_count=random.randint(1, 4))
     hot_share = random.choice([0.0, 0.7])
-    corpus = [generate_source(random, "pages", 8, 20, hot_share), generate_source(random, "blocklist", 3, 60, 0.0)]
+    corpus = [
+        generate_source(random, "pages", 8, 200 if world.has_functions else 20, hot_share),
+        generate_source(random, "blocklist", 3, 60, 0.0),
+    ]
     start_seconds = 0.0
     for index in range(_JOB_COUNT):
-        job_id = cluster.add_job(f"night{index}", sources=[_draw_listing(files, random) for files in corpus])
+        shape = "cached" if world.has_functions else None
+        job_id = cluster.add_job(f"night{index}", shape, sources=[_draw_listing(files, random) for files in corpus])
         kernel.call_later(start_seconds, None, partial(cluster.clients.submit_job, job_id))
         start_seconds += random.choice([0.0, 1.0, 4.0, 8.0])
     profile, duration_seconds = random.choice(PROFILES), start_seconds + 5

@@ -2,11 +2,16 @@
 
 from collections import Counter
 
+import pytest
+
 from tests.simulation.schedule import run_schedule
 
 
-def test_guarantees_hold_with_functions() -> None:
-    results = [run_schedule(seed, has_functions=True, has_prefixes=bool(seed % 2)) for seed in range(120)]
+@pytest.mark.parametrize(("has_state", "seed_count"), [(False, 120), (True, 40)])
+def test_guarantees_hold_with_functions(has_state: bool, seed_count: int) -> None:
+    """With state, the jobs share cached results."""
+    options = {"has_functions": True, "has_state": has_state}
+    results = [run_schedule(seed, has_prefixes=bool(seed % 2), **options) for seed in range(seed_count)]
     assert {result.seed: result.violation for result in results if result.violation} == {}
     counters = sum((result.counters for result in results), Counter())
     assert counters["resource attempt"] and not counters["refused resource attempt"]

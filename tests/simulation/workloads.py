@@ -31,7 +31,7 @@ from partita.model.plan import (
     StageInput,
 )
 from partita.model.requirements import PYTHON_VERSION
-from partita.model.state import Retention
+from partita.model.state import CACHE_PREFIX, ResultCache, Retention
 from partita.model.task import SnapshotTask
 
 Row = tuple[int, int]
@@ -86,6 +86,15 @@ def remove_known_rows(relations: Relations) -> list[Row]:
     return deduplicate_rows({"rows": [row for row in relations["rows"] if row[0] not in known_keys]})
 
 
+def compute_results(relations: Relations) -> list[Row]:
+    return [(key, 7 * key) for key in sorted({key for key, _ in relations["rows"]})]
+
+
+def select_rows_with_results(relations: Relations) -> list[Row]:
+    results = dict(relations["blocklist"] + relations["results"])
+    return [row for row in relations["rows"] if results.get(row[0]) == 7 * row[0]]
+
+
 @dataclass(frozen=True)
 class Workload:
     shape: str
@@ -135,6 +144,15 @@ def generate_workload(
         builder.add_stage([ExchangeInput("rows", exchange, is_divisible=True)], copy_rows)
         builder.add_stage([scan_blocklist], copy_rows)
         expected_rows = deduplicate_rows({"rows": pages}) + pages + blocklist
+    elif shape == "cached":
+        rows = ExchangeInput("rows", builder.add_stage([scan_pages], copy_rows, route_by_key), is_divisible=True)
+        cached = ExchangeInput("blocklist", builder.add_stage([], lambda _: [], route_by_key))
+        builder.stages[-1] = replace(builder.stages[-1], result_cache=ResultCache(CACHE_PREFIX, "load"))
+        misses = ExchangeInput("rows", builder.add_stage([rows, cached], remove_blocked_rows, route_by_key))
+        results = ExchangeInput("results", builder.add_stage([misses], compute_results, route_by_key))
+        builder.stages[-1] = replace(builder.stages[-1], result_cache=ResultCache(CACHE_PREFIX, "store"))
+        builder.add_stage([rows, cached, results], select_rows_with_results)
+        expected_rows = pages
     elif shape == "limit":
         row_limit = generator.choice([1, 5, 20])
         blocked = ExchangeInput("blocklist", builder.add_stage([scan_blocklist], copy_rows, route_by_key), True)

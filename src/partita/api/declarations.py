@@ -16,6 +16,7 @@ _OPTION_NAMES = (
     "memory",
     "resources",
     "batch_size",
+    "cache",
 )
 
 Function = TypeVar("Function", bound=Callable[..., Any])

@@ -94,6 +94,7 @@ class Session:
         memory: int | str | None = None,
         resources: Mapping[str, int] | None = None,
         batch_size: int | None = None,
+        cache: bool = False,
         replace: bool = False,
     ) -> None:
         """Makes a deterministic Python function callable from SQL. The types default to its annotations.
@@ -108,6 +109,7 @@ class Session:
         memory is what the function holds in each executor, such as its model.
         resources, such as {"gpu": 1}, is what each task that calls it holds of a worker's `--resource` units.
         batch_size limits the rows in one call of an Arrow function.
+        With cache and a version, a shared cluster keeps the results, and later jobs pass only new arguments.
         """
         arguments = name, function, parameter_types, return_type, kind, files, version
         self._context.catalog.create_function(
@@ -119,6 +121,7 @@ class Session:
             max_error_share=max_error_share,
             resources=resources,
             batch_size=batch_size,
+            cache=cache,
         )
 
     def submit(

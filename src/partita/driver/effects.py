@@ -179,7 +179,8 @@ def _commit_job(store: JobStore, command: commands.CommitJob) -> events.StorageE
     if history == command.history:
         if command.plan.state_policy == "purge":
             input_paths = (file.path for item in command.inputs for file in item.files)
-            purge_runs(store.storage, command.plan.sink.path, input_paths)
+            fingerprints = (stage.result_cache.fingerprint for stage in command.plan.stages if stage.result_cache)
+            purge_runs(store.storage, command.plan.sink.path, input_paths, fingerprints, store.submission_id)
         arguments = (command.spec, command.plan, command.output_files, command.row_ledger, command.inputs)
         steps: list[Callable[[], Any]] = [
             partial(stage_output, store, command.epoch, *arguments, command.partial_output),

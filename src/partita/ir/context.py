@@ -49,6 +49,8 @@ class PlanContext:
     """The job reads and leaves retained runs."""
     has_fixed_plan: bool = False
     """The plan decides ties in shards, so no timing or timeout of a sample may change it."""
+    uses_cache: bool = False
+    """The job reads and leaves the results of cached functions."""
     ignores_filters: bool = False
     """Estimates assume that no filter or join removes a row."""
     reserved_ids: set[int] = field(default_factory=set)

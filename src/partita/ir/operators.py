@@ -11,6 +11,7 @@ from typing import Literal, Self
 
 from partita.ir.expressions import AggregateCall, Attribute, Expression, SortKey, WindowCall
 from partita.model.plan import HotKeyFilter, Source
+from partita.model.state import ResultCache
 
 SMALL_RELATION_BYTES = 512 << 20
 """A relation that cannot exceed this size may go to a single task, or to every task."""
@@ -348,6 +349,7 @@ class Shuffle(Unary):
     kind: ShuffleKind
     keys: tuple[Attribute, ...] = ()
     hot_key_filter: HotKeyFilter | None = None
+    result_cache: ResultCache | None = None
 
     @property
     def operands(self) -> tuple[Expression, ...]:

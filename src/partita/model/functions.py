@@ -14,6 +14,8 @@ SINGLE_ROW_SUFFIX = "_single_row"
 """Names the variant of a batch function that receives one row at a time, so that its results have a known order."""
 POSITIONED_PREFIX = "__partita_positioned_"
 """Names the variant of a function that takes the row's source position before its other arguments."""
+RETRIED_PREFIX = "__partita_retried_"
+"""Names the variant of a cached function for the arguments that gave NULL before. Its errors count towards no limit."""
 DEFAULT_MAX_ERROR_SHARE = 0.1
 Resources = tuple[tuple[str, int], ...]
 """Sorted pairs of a resource's name, such as "gpu", and a number of its units."""
@@ -61,6 +63,8 @@ class PythonFunction(Record, frozen=True):
     """What each task that calls it holds."""
     batch_size: int = 0
     """The most rows in one call of an Arrow function. 0 for DuckDB's vector size."""
+    is_cached: bool = False
+    """Its results are kept in retained state, by the digest of their arguments."""
 
     @property
     def identity(self) -> str:
@@ -72,7 +76,7 @@ class PythonFunction(Record, frozen=True):
     @property
     def result_identity(self) -> str:
         """Omits the options that change no result."""
-        return replace(self, memory_bytes=0, max_error_share=0.0, resources=(), batch_size=0).identity
+        return replace(self, memory_bytes=0, max_error_share=0.0, resources=(), batch_size=0, is_cached=False).identity
 
     @property
     def reuse_identity(self) -> str | None:

@@ -17,7 +17,7 @@ from partita.model.identifiers import fold_case
 from partita.model.ledger import Step
 from partita.model.object_version import ObjectVersion
 from partita.model.record import Record
-from partita.model.state import Retention, StatePolicy
+from partita.model.state import ResultCache, Retention, StatePolicy
 from partita.model.table import TableFile, TableOutput
 
 Compression = Literal["none", "fast", "zstd"]
@@ -490,6 +490,7 @@ class Stage(Record, frozen=True):
     """The Python functions that the stage calls, in lower case."""
     statement_labels: tuple[str, ...] = ()
     """In a script with tables, the statements whose work the stage does."""
+    result_cache: ResultCache | None = None
 
     @property
     def destinations(self) -> list[ExchangeOutput | SinkOutput]:
@@ -663,9 +664,9 @@ class Plan(Record, frozen=True):
         """Whether the rows of shards may depend on the stage's task boundaries, so only its input may decide those.
 
         That holds if this or a later stage combines rows. The stage that writes the shards sorts by a total order.
-        A stage that computes one of the script's tables is exempt.
+        A stage that computes one of the script's tables, or cached results, is exempt.
         """
-        if any(map(is_table_label, self.stages[stage_index].statement_labels)):
+        if any(map(is_table_label, self.stages[stage_index].statement_labels)) or self.stages[stage_index].result_cache:
             return False
         stages = self.stages[stage_index:] if isinstance(self.sink, ShardedSink) else ()
         return any(stage.combines_rows and not stage.writes_output for stage in stages)

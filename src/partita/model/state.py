@@ -6,6 +6,7 @@ from partita.model.record import Record
 
 StatePolicy = Literal["off", "reuse", "rebuild", "purge"]
 """rebuild: the job only writes state. purge: it uses none, and removes the runs that may hold rows of its table."""
+CACHE_PREFIX = "results"
 
 
 class Retention(Record, frozen=True):
@@ -15,6 +16,15 @@ class Retention(Record, frozen=True):
     """Hexadecimal. Stages with equal fingerprints derive the same rows and routing keys from a file version."""
     position_column_index: int
     """The exchange column whose top 32 bits are the row group of the scan. No other value depends on those bits."""
+
+
+class ResultCache(Record, frozen=True):
+    """Marks a stage whose exchange holds digests of a call's arguments, and the call's results."""
+
+    fingerprint: str
+    """CACHE_PREFIX and a hexadecimal hash of the submitter and the call."""
+    role: Literal["load", "store"]
+    """load: the stage has no rows, and its consumers also read all runs. store: its exchange becomes a run."""
 
 
 class MapReference(Record, frozen=True, array_like=True):

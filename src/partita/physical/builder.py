@@ -54,7 +54,7 @@ from partita.ir.sharing import walk_plan
 from partita.ir.statements import list_labels
 from partita.ir.types import ScalarType, contains_type, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
-from partita.model.functions import POSITIONED_PREFIX, SINGLE_ROW_SUFFIX
+from partita.model.functions import POSITIONED_PREFIX, RETRIED_PREFIX, SINGLE_ROW_SUFFIX
 from partita.model.identifiers import fold_case
 from partita.model.ledger import Step
 from partita.model.plan import (
@@ -102,7 +102,7 @@ from partita.physical.narrow_queries import (
 from partita.physical.null_tests import find_null_tested_columns
 from partita.physical.opaque_columns import find_opaque_attributes, find_opaque_columns
 from partita.physical.required_inputs import is_required_input, list_skippable_exchanges
-from partita.physical.retention import describe_retention, find_retained_derivation
+from partita.physical.retention import add_engine_version, describe_retention, find_retained_derivation
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 from partita.physical.steps import StepPlanner, add_write_steps, name_operator
 from partita.physical.streamed_scans import should_stream_text, stream_scan
@@ -244,7 +244,8 @@ class StageBuilder:
         exchange = self._describe_exchange(shuffle, child.attributes)
         self.exchanges.append(msgspec.structs.replace(exchange, estimated_row_bytes=estimate_width(child.attributes)))
         retention = describe_retention(derivation, self.engine_version) if derivation else None
-        self.stages += [msgspec.structs.replace(stage, retention=retention) for stage in stages]
+        cache = shuffle.result_cache and add_engine_version(shuffle.result_cache, self.engine_version)
+        self.stages += [msgspec.structs.replace(stage, retention=retention, result_cache=cache) for stage in stages]
         return index
 
     def _add_iteration(self, iteration: Iteration) -> None:
@@ -441,7 +442,7 @@ def _list_function_names(root: Operator, context: PlanContext) -> tuple[str, ...
     values = (value for operator in operators for value in operator.operands)
     calls = (node for value in values for node in walk_expression(value) if isinstance(node, Call) and node.is_python)
     batch_names = {name + SINGLE_ROW_SUFFIX: name for name in context.batch_function_names}
-    names = {fold_case(call.name.removeprefix(POSITIONED_PREFIX)) for call in calls}
+    names = {fold_case(call.name.removeprefix(POSITIONED_PREFIX).removeprefix(RETRIED_PREFIX)) for call in calls}
     names.update(
         fold_case(name) for item in operators if isinstance(item, LocalRecursion) for name in item.function_names
     )

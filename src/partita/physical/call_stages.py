@@ -1,8 +1,9 @@
-"""Gives a stage of its own to each call of a Python function that needs a resource.
+"""Gives a stage of its own to each call of a Python function that needs a resource, or is cached.
 
     Project(rows, result = f(text))  becomes  rows LEFT JOIN f(one text for each digest) ON the digest of text
 
 The call's stage receives only arguments and their digests. Wide source columns are read again by position.
+With a cache, the digests that retained runs hold are removed before the call, and their results join the new ones.
 """
 
 from collections.abc import Sequence, Set
@@ -47,6 +48,7 @@ from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.logical.isolate_python_calls import isolate_operator_calls
 from partita.optimizer.pruning import prune_plan
+from partita.physical.call_caches import CacheBuilder, find_cache
 from partita.physical.function_positions import expose_position
 from partita.physical.retention import find_retained_derivation
 
@@ -97,7 +99,10 @@ class _Separator:
 
     def _is_staged(self, value: Expression) -> bool:
         functions = (self.context.functions.get(fold_case(call.name)) for call in _list_python_calls(value))
-        return bool(find_attributes(value)) and any(function and function.resources for function in functions)
+        needs_stage = any(
+            item and (item.resources or (item.is_cached and self.context.uses_cache)) for item in functions
+        )
+        return needs_stage and bool(find_attributes(value))
 
     def isolate_calls(self, operator: op.Operator) -> op.Operator:
         """Moves the calls into Projects of their own, also those that later rules have merged into other values."""
@@ -122,7 +127,10 @@ class _Separator:
         keys = [sorted(members & consumers.keys or members, key=lambda a: a.id) for members in provided.hash_keys]
         if (
             consumers.is_limited
-            or consumers.is_retained
+            or (
+                consumers.is_retained
+                and not any(find_cache(_split_guards(v)[1], self.context) for v in project.operands)
+            )
             or any(len(members & consumers.keys) > 1 for members in provided.hash_keys)
             or any(contains_type(a.type, ScalarType.VARIANT) for a in (*project.child.attributes, *project.outputs))
             or isinstance(split_row_steps(project)[0], op.Tee)
@@ -189,6 +197,7 @@ class _Separator:
         context, source = self.context, self._find_source_columns(rows)
         guards, call = _split_guards(value)
         arguments, call = self._extract_arguments(call)
+        fingerprint = find_cache(call, context)
         inputs = find_attributes(*arguments.values())
         digest = Attribute(context.allocate_id(), "digest", BLOB, _DIGEST_BYTES)
         rows = op.extend_operator(source.rows, {digest: _build_digest(list(arguments.values()), guards)})
@@ -198,13 +207,18 @@ class _Separator:
         rows = op.Project(rows, (digest, *(a for a in rows.attributes if a in carried)), {})
         rows = share_operator(op.Shuffle(rows, "hash", (digest,)), context)
 
+        requests: op.Operator = op.Filter(rows, (_is_requested(digest),))
+        cache = fingerprint and CacheBuilder(fingerprint, requests, digest, result, call, context)
         # Partial, so that tasks can divide the rows of a frequent argument.
-        requests: op.Operator = op.TopK(op.Filter(rows, (_is_requested(digest),)), (digest,), (), 1, is_partial=True)
-        requests = op.Project(_fetch_columns(requests, source, fetched_inputs), (digest, *arguments), arguments)
-        results = op.Project(op.Shuffle(requests, "hash", (digest,)), (digest, result), {result: call})
-        unique_results, copies = copy_operator(
-            op.TopK(op.Shuffle(results, "hash", (digest,)), (digest,), (), 1), context
-        )
+        requests = op.TopK(cache.select_misses() if cache else requests, (digest,), (), 1, is_partial=True)
+        requests = op.extend_operator(_fetch_columns(requests, source, fetched_inputs), arguments)
+        requests = op.Shuffle(requests, "hash", (digest,))
+        if cache:
+            results = cache.add_results(requests, is_purge=self.state_policy == "purge")
+        else:
+            results = op.Shuffle(op.Project(requests, (digest, result), {result: call}), "hash", (digest,))
+            results = op.TopK(results, (digest,), (), 1)
+        unique_results, copies = copy_operator(results, context)
 
         joined = op.Join(rows, unique_results, "left", keys=(op.JoinKey(digest, copies[digest]),))
         is_missing = build_formula("{0} AND {1} IS NULL", [_is_requested(digest), copies[digest]], BOOLEAN)

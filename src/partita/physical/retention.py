@@ -6,7 +6,7 @@ from partita.ir.context import PlanContext
 from partita.ir.operators import Shuffle
 from partita.model.plan import Plan
 from partita.model.settings import JobSettings
-from partita.model.state import Retention, StatePolicy
+from partita.model.state import CACHE_PREFIX, ResultCache, Retention, StatePolicy
 from partita.optimizer.estimates import estimate_bytes
 from partita.optimizer.fingerprints import compute_fingerprint
 from partita.physical.derivations import Derivation, describe_derivation
@@ -16,12 +16,12 @@ _SMALL_EXCHANGE_BYTES = 64 << 20
 _MAX_ROW_BYTES = 1024
 
 
-def choose_state_policy(settings: JobSettings, has_state_directory: bool, has_tables: bool) -> StatePolicy:
+def choose_state_policy(settings: JobSettings, has_state_directory: bool, has_unfixed_stages: bool) -> StatePolicy:
     if has_state_directory and settings.table and settings.table.purge_deleted:
         return "purge"
     if not (has_state_directory and settings.uses_state) or settings.sampled_file_share:
         return "off"
-    if settings.shard_count and not has_tables:  # See remove_fixed_retention.
+    if settings.shard_count and not has_unfixed_stages:  # See remove_fixed_retention.
         return "off"
     return "rebuild" if settings.table and settings.table.full_refresh else "reuse"
 
@@ -40,6 +40,10 @@ def find_retained_derivation(shuffle: Shuffle, context: PlanContext) -> Derivati
     if shuffle.kind == "position" or row_bytes > _MAX_ROW_BYTES or estimate_bytes(shuffle, context) > max_bytes:
         return None
     return describe_derivation(shuffle, context)
+
+
+def add_engine_version(cache: ResultCache, engine_version: str) -> ResultCache:
+    return replace(cache, fingerprint=CACHE_PREFIX + compute_fingerprint(cache.fingerprint, engine_version))
 
 
 def describe_retention(derivation: Derivation, engine_version: str) -> Retention:

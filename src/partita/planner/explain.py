@@ -38,11 +38,19 @@ def format_plan(plan: Plan) -> str:
             lines += [f"  not copied through DuckDB: {', '.join(stage.strategy.passthrough_columns.values())}"]
         if stage.retention:
             lines += [f"  retained on a shared cluster, under fingerprint {stage.retention.fingerprint}"]
+        if cache := stage.result_cache:
+            lines += [f"  {cache.role}s a function's cached results, under fingerprint {cache.fingerprint}"]
         lines += [f"  sql: {stage.sql}", ""] if stage.sql else [""]
     lines += [_describe_reader(source) for source in plan.sources if source.is_text and not source.is_fully_pruned]
     if plan.exchanges:
         decoded_size = format_size(sum(item.estimated_bytes for item in plan.exchanges))
         lines += [f"The job exchanges about {format_size(estimate_stored_bytes(plan))} ({decoded_size} uncompressed)"]
+    lines += (
+        f"Stage {index} calls {function.name} without its cache"
+        for index, stage in enumerate(plan.stages)
+        for function in plan.list_functions(index)
+        if function.is_cached and not stage.result_cache and plan.state_policy != "purge"
+    )
     for loop in find_loops(plan):
         name, indexes = plan.exchanges[loop.exchange_index].recursion_name, ", ".join(map(str, loop.stage_indexes))
         lines += [

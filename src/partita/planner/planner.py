@@ -190,7 +190,8 @@ def plan_job(
     sys.setrecursionlimit(max(sys.getrecursionlimit(), _MIN_RECURSION_LIMIT))
     try:
         has_tables = any(statement.kind == "table" for statement in script.setup_statements)
-        state_policy = choose_state_policy(settings, has_state_directory, has_tables)
+        has_cache = any(function.is_cached for function in script.functions)
+        state_policy = choose_state_policy(settings, has_state_directory, has_tables or has_cache)
         return _plan_job(script, settings, refuse_reading_members(script, resolve), state_policy)
     except RecursionError as error:
         raise refuse_deep_nesting() from error
@@ -199,6 +200,7 @@ def plan_job(
 def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, state_policy: StatePolicy) -> PlannedJob:
     with open_logical_plan(script, settings, resolve) as (root, bound, context):
         context.reuses_state = state_policy == "reuse"
+        context.uses_cache = state_policy != "off" and settings.uses_state
         members = {item.member_index: item for item in list_member_branches(root) if isinstance(item, Output)}
         root = sample_files(root, context)
         table = TablePlanner(script, context) if settings.table else None

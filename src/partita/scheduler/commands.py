@@ -8,6 +8,7 @@ from partita.model.plan import Plan, Sink
 from partita.model.record import Record
 from partita.model.status import JobStatus
 from partita.model.task import CatalogBlock, FileSplit, OutputFile
+from partita.scheduler.graph.cached_results import CachedResults
 from partita.scheduler.graph.layout import StageLayout
 from partita.scheduler.graph.results import SetResult
 from partita.scheduler.graph.retained import RetainedScan
@@ -124,14 +125,14 @@ class SaveTotals(StorageCommand, frozen=True):
 class SelectRuns(StorageCommand, frozen=True):
     """Choose the runs that a retained stage reuses, and commit that choice."""
 
-    scan: RetainedScan
+    scan: RetainedScan | CachedResults
     request: SelectionRequest
 
 
 class PublishRun(StorageCommand, frozen=True):
     """Link the files of final into the state directory. A failure is ignored."""
 
-    scan: RetainedScan
+    scan: RetainedScan | CachedResults
     selection: RunSelection
     scanned: SetResult
     final: SetResult
@@ -142,7 +143,7 @@ class PublishRun(StorageCommand, frozen=True):
 class TrimState(StorageCommand, frozen=True):
     """Remove the runs that the job has superseded, idle state, and state beyond the limit. A failure is ignored."""
 
-    scans: tuple[RetainedScan, ...]
+    scans: tuple[RetainedScan | CachedResults, ...]
     now: float
     max_state_bytes: int | None
     has_job_ended: bool = True

@@ -7,6 +7,7 @@ from partita.model.job import JobSpec
 from partita.model.plan import TableSink
 from partita.scheduler.commands import PublishRun, SelectRuns, TrimState
 from partita.scheduler.context import SchedulerContext
+from partita.scheduler.graph.cached_results import CachedResults
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.retained import RetainedScan
 from partita.scheduler.graph.topology import RetainedStage
@@ -43,7 +44,7 @@ class RetentionManager:
         stages = [
             (stage, stage.selection)
             for stage in self._graph.retained_stages.values()
-            if stage.selection and (stage.lost_paths or stage.is_invalid) and stage.snapshot_set.is_complete
+            if stage.selection and (stage.lost_paths or stage.is_invalid) and stage.can_select
         ]
         for stage, selection in stages:
             runs = (run for run in selection.runs if any(file.path in stage.lost_paths for file in run.exchange_files))
@@ -66,12 +67,17 @@ class RetentionManager:
     def select_runs(self, stage: RetainedStage, generation: int, discarded_names: tuple[str, ...]) -> None:
         if stage.requested_generation < generation:
             stage.requested_generation, stage.requested_at = generation, self._context.now
-            may_reuse = self._graph.plan.state_policy == "reuse"
-            scan = self._describe_scan(stage)
+            policy, scan = self._graph.plan.state_policy, self._describe_scan(stage)
             request = SelectionRequest(
-                stage.scan_set.name, scan.fingerprint, generation, discarded_names, may_reuse, self._table_path
+                stage.scan_set.name,
+                scan.fingerprint,
+                generation,
+                discarded_names,
+                policy == "reuse",
+                self._table_path,
+                policy != "purge",
             )
             self._requests.issue(SelectRuns(self._job_id, scan, request), self._context.now)
 
-    def _describe_scan(self, stage: RetainedStage) -> RetainedScan:
+    def _describe_scan(self, stage: RetainedStage) -> RetainedScan | CachedResults:
         return stage.describe_scan(self._graph.plan)

@@ -199,6 +199,8 @@ class FunctionCaller:
     file_paths: dict[str, str]
     convert_value: Callable[[Any], Any] | None = None
     """Raises ResultTypeError for an invalid result of a scalar function."""
+    is_retry: bool = False
+    """See RETRIED_PREFIX."""
 
     def call_with_values(self, position: int, *values: Any) -> Any:
         """DuckDB's own NULL propagation forbids NULL results, so NULL arguments are handled here."""
@@ -265,7 +267,7 @@ class FunctionCaller:
     def _handle_failed_row(self, cause: BaseException, position: int, values: Sequence[Any]) -> None:
         is_row_error = _can_depend_on_row(cause) and not _has_system_message(cause, values)
         name, is_raised = self.function.name, self.function.on_error == "raise" or not is_row_error
-        call_state.error_counts[name] += 1
+        call_state.error_counts[name] += not self.is_retry
         if is_raised or name not in call_state.first_errors:
             arguments = ", ".join(map(_ARGUMENT_FORMAT.repr, values))
             is_fatal = is_raised and (not is_row_error or isinstance(cause, FunctionTimeout))

@@ -47,6 +47,7 @@ def parse_function_options(
     max_error_share: float = DEFAULT_MAX_ERROR_SHARE,
     resources: Mapping[str, int] | None = None,
     batch_size: int | None = None,
+    cache: bool = False,
 ) -> dict[str, Any]:
     """Returns fields of PythonFunction."""
     timeout_seconds, memory_bytes = convert_duration(timeout), convert_size(memory) or 0
@@ -64,7 +65,10 @@ def parse_function_options(
         raise UsageError(f"resources is {resources!r}: it must be None or a dictionary such as {{'gpu': 1}}")
     if batch_size is not None and not (type(batch_size) is int and 0 < batch_size <= _MAX_BATCH_SIZE):
         raise UsageError(f"batch_size is {batch_size!r}: it must be None or an integer from 1 to {_MAX_BATCH_SIZE}")
+    if not isinstance(cache, bool) or (cache and version is None):
+        raise UsageError(f"cache is {cache!r} and version is {version!r}: pass cache=True with a version, such as '1'")
     return {
+        "is_cached": cache,
         "resources": check_resources(resources or {}),
         "batch_size": batch_size or 0,
         "version": version or "",

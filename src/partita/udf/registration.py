@@ -3,6 +3,7 @@
 import inspect
 import pickle
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from itertools import accumulate
 from pathlib import Path
@@ -13,7 +14,7 @@ from duckdb.func import FunctionNullHandling, PythonUDFType
 
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
-from partita.model.functions import POSITIONED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
+from partita.model.functions import POSITIONED_PREFIX, RETRIED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
 from partita.udf.arguments import (
     CHECKED_PREFIX,
     call_with_exact_arguments,
@@ -77,11 +78,14 @@ def apply_time_zone(connection: duckdb.DuckDBPyConnection, functions: Iterable[P
 def remove_function(connection: duckdb.DuckDBPyConnection, name: str) -> None:
     for prefix in ("", POSITIONED_PREFIX):
         connection.remove_function(prefix + name)
+    with suppress(duckdb.InvalidInputException):  # Only a cached function has this variant.
+        connection.remove_function(RETRIED_PREFIX + name)
 
 
 def _list_variants(function: PythonFunction) -> list[str]:
     suffixes = ("", SINGLE_ROW_SUFFIX) if function.kind == "batch" else ("",)
-    return [prefix + function.name + suffix for suffix in suffixes for prefix in ("", POSITIONED_PREFIX)]
+    prefixes = ("", POSITIONED_PREFIX, *[RETRIED_PREFIX] * function.is_cached)
+    return [prefix + function.name + suffix for suffix in suffixes for prefix in prefixes]
 
 
 def _load_callables(
@@ -99,9 +103,9 @@ def _load_callables(
     checker = ResultChecker(duckdb.sqltype(function.return_type, connection=connection))
     callables: dict[str, partial[Any]] = {}
     for name in _list_variants(function):
-        has_positions = name.startswith(POSITIONED_PREFIX)
+        has_positions, is_retry = name.startswith(POSITIONED_PREFIX), name.startswith(RETRIED_PREFIX)
         if function.kind == "scalar":
-            caller = FunctionCaller(function, code, file_paths, checker.convert_value)
+            caller = FunctionCaller(function, code, file_paths, checker.convert_value, is_retry)
             callables[name] = partial(caller.call_with_values, *([] if has_positions else [NO_POSITION]))
             continue
         if function.kind == "arrow":
@@ -111,7 +115,7 @@ def _load_callables(
                 code[0], code[1], checker, is_single_row=name.endswith(SINGLE_ROW_SUFFIX)
             )
         callables[name] = partial(
-            _call_with_arrays, FunctionCaller(function, implementation, file_paths), has_positions
+            _call_with_arrays, FunctionCaller(function, implementation, file_paths, None, is_retry), has_positions
         )
     return callables
 

@@ -180,10 +180,17 @@ class TablePlanner:
         features.check_appendable(self._snapshot, fields, partition_by)
         return ""
 
+    def _is_purging_cache(self) -> bool:
+        context = self._context
+        is_purge = context.settings.table is not None and context.settings.table.purge_deleted
+        return is_purge and context.uses_cache and any(function.is_cached for function in self._script.functions)
+
     def _choose_compared_files(self, state: TableState | None, layout: RowLayout) -> list[TableFile]:
         """Returns none, and notes the cause, if the table must be rewritten."""
         if self._options.full_refresh:
             self._note = "a full refresh was requested"
+        elif self._is_purging_cache():
+            self._note = "a purge looks up the cached result of every row, so that it can erase all others"
         elif state is None:
             self._note = "another program or --append wrote the table"
         elif state.row_layout is None:

@@ -8,6 +8,7 @@ import numpy as np
 from partita.scheduler.commands import PublishRun
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.graph.indexes import SourceIndex
+from partita.scheduler.graph.retained import RetainedScan
 from partita.scheduler.graph.topology import RetainedStage
 from partita.scheduler.run import JobRun
 
@@ -21,7 +22,7 @@ def request_selections(runs: Sequence[JobRun], context: SchedulerContext) -> Non
     for index, run in enumerate(runs):
         earlier_runs = runs[:index] if run.graph.plan.state_policy == "reuse" else ()
         for stage in run.graph.retained_stages.values():
-            is_due = stage.selection is None and stage.requested_generation < 0 and stage.snapshot_set.is_complete
+            is_due = stage.selection is None and stage.requested_generation < 0 and stage.can_select
             if is_due and not _should_wait(run, stage, earlier_runs, context):
                 stage.common_file_shares.clear()
                 run.retention.select_runs(stage, 0, ())
@@ -29,9 +30,13 @@ def request_selections(runs: Sequence[JobRun], context: SchedulerContext) -> Non
 
 def _should_wait(run: JobRun, stage: RetainedStage, earlier_runs: Sequence[JobRun], context: SchedulerContext) -> bool:
     scan, shares, should_wait = stage.describe_scan(run.graph.plan), stage.common_file_shares, False
+    if not isinstance(scan, RetainedScan):
+        return False
     for other_run in earlier_runs:
         plan = other_run.graph.plan
         for stage_index, other in other_run.graph.retained_stages.items():
+            if other.snapshot_set is None:
+                continue
             retention, source = plan.stages[stage_index].retention, plan.sources[other.snapshot_set.plan_index]
             share = shares.get(other, len(scan.source_index.files) / max(source.file_count, 1))
             if retention is None or retention.fingerprint != scan.fingerprint or share < _MIN_COMMON_FILE_SHARE:
@@ -49,7 +54,7 @@ def _should_wait(run: JobRun, stage: RetainedStage, earlier_runs: Sequence[JobRu
 
 
 def _is_advancing(run: JobRun, stage: RetainedStage, context: SchedulerContext) -> bool:
-    statistics = [item.statistics for item in (stage.snapshot_set, stage.scan_set, *stage.merge_sets)]
+    statistics = [item.statistics for item in (stage.snapshot_set, stage.scan_set, *stage.merge_sets) if item]
     is_running = any(item.running_task_count for item in statistics) or stage.scan_set.is_complete
     timeout_seconds = 2 * context.config.max_task_seconds if is_running else _IDLE_TIMEOUT_SECONDS
     advanced_at = max(run.started_at, stage.requested_at, *(item.finished_at or 0.0 for item in statistics))

@@ -116,7 +116,7 @@ class JobGraph:
             stage = self.retained_stages.get(task_set.plan_index)
             if stage is None:
                 self._apply_saved_layouts(task_set, saved_work)
-            elif selection := find_latest_selection(saved_work, task_set.name):
+            elif selection := stage.selection or find_latest_selection(saved_work, task_set.name):
                 self.apply_selection(stage, selection)
                 self._apply_saved_layouts(task_set, saved_work)
                 for merge_set in stage.merge_sets:

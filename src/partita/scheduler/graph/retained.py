@@ -73,7 +73,7 @@ class RetainedScan(NamedTuple):
                 reference = MapReference(selection.map_path, selection.map_checksum, run_index, column_index, ranges)
             if live_row_count := int(row_counts[is_read].sum()):
                 files += [replace(file, position_map=reference) for file in run.exchange_files]
-            profiles.append(_build_profile(run, live_row_count))
+            profiles.append(build_run_profile(run, live_row_count))
             row_count += live_row_count
             fingerprint += int(_shift_fingerprints(fingerprints, index.first_keys[file_indexes])[is_read].sum())
         return SetResult(
@@ -114,7 +114,7 @@ class RetainedScan(NamedTuple):
         manifest = RunManifest(
             files[files["file_id"].argsort()].tobytes(),
             tuple(final.exchange_files),
-            _build_histogram(final.profile, bucket_count),
+            build_run_histogram(final.profile, bucket_count),
             bucket_count,
         )
         return manifest, listed.files.select_items(indexes)
@@ -130,7 +130,7 @@ def _hash_deletion_vector(file: FileSnapshot) -> int:
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(vector)) if vector else 0
 
 
-def _build_profile(run: SelectedRun, live_row_count: int) -> SizeProfile:
+def build_run_profile(run: SelectedRun, live_row_count: int) -> SizeProfile:
     share = live_row_count / max(sum(file.row_count for file in run.exchange_files), 1)
     sizes = np.ceil(decode_bucket_sizes(run.histogram, run.bucket_count) * share).astype(np.int64)
     histogram = BucketHistogram(run.bucket_count)
@@ -138,6 +138,6 @@ def _build_profile(run: SelectedRun, live_row_count: int) -> SizeProfile:
     return histogram.build_profile()
 
 
-def _build_histogram(profile: SizeProfile, bucket_count: int) -> KeyHistogram:
+def build_run_histogram(profile: SizeProfile, bucket_count: int) -> KeyHistogram:
     sizes = profile.get_range_sizes(get_bucket_boundaries(bucket_count))
     return encode_histogram(np.rint(sizes).astype(np.int64), dict(profile.hot_keys))

@@ -10,6 +10,7 @@ from partita.model.ledger import StepStatus
 from partita.model.plan import ExchangeInput, FetchInput, Plan
 from partita.model.requirements import collect_requirements
 from partita.model.status import BucketSummary
+from partita.scheduler.graph.cached_results import CachedResults
 from partita.scheduler.graph.layout import RunMerge, StageLayout
 from partita.scheduler.graph.results import SetResult
 from partita.scheduler.graph.retained import RetainedScan
@@ -28,9 +29,10 @@ class PreparedLayout(NamedTuple):
 
 @dataclass(eq=False)
 class RetainedStage:
-    """A stage whose tasks scan only the files that its selection does not cover."""
+    """A stage whose tasks scan only the files that its selection does not cover, or one with a ResultCache."""
 
-    snapshot_set: TaskSet
+    snapshot_set: TaskSet | None
+    """None for cached results."""
     scan_set: TaskSet
     final_set: TaskSet
     """Its files become a run: scan_set, or the set that merges its files with the compacted runs."""
@@ -54,7 +56,7 @@ class RetainedStage:
     @cached_property
     def reuse_steps(self) -> tuple[StepStatus, ...]:
         """The rows that the scan's own steps omit. Valid once the scan is complete."""
-        if self.selection is None or not self.selection.runs:
+        if self.snapshot_set is None or self.selection is None or not self.selection.runs:
             return ()
         source_index = self.snapshot_set.get_result().source_index
         file_count = source_row_count = retained_row_count = 0
@@ -66,7 +68,14 @@ class RetainedStage:
         name = f"reuse this stage's result for {file_count:,} files"
         return (StepStatus(name, (source_row_count,) if source_row_count else (), retained_row_count, 0, 0.0),)
 
-    def describe_scan(self, plan: Plan) -> RetainedScan:
+    @property
+    def can_select(self) -> bool:
+        return self.snapshot_set is None or self.snapshot_set.is_complete
+
+    def describe_scan(self, plan: Plan) -> RetainedScan | CachedResults:
+        if cache := plan.stages[self.scan_set.plan_index].result_cache:
+            return CachedResults(plan, self.scan_set.plan_index, cache.fingerprint)
+        assert self.snapshot_set is not None
         return RetainedScan(plan, self.scan_set.plan_index, self.snapshot_set.get_result().source_index)
 
 
@@ -87,7 +96,8 @@ def create_task_sets(plan: Plan, prefix: str = "") -> tuple[list[TaskSet], list[
             if isinstance(item, ExchangeInput) and item.iterations:  # The first iteration reads only the anchor.
                 file_sets = file_sets[: plan.exchanges[item.exchange_index].anchor_stage_count]
             task_set.inputs.append(SetInput(item, snapshot_set, file_sets))
-        if stage.retention:  # If its merged files were deleted, skipping a bad file would repeat every scan task.
+        # If its merged files were deleted, skipping a bad file would repeat every scan task.
+        if stage.retention or stage.result_cache:
             task_set.file_state, task_set.writes_run = "retained", True
         if stage.writes_output:
             compaction_set.sink_sets.append(task_set)
@@ -121,11 +131,14 @@ def create_check_set(stage_set: TaskSet) -> TaskSet:
 
 
 def find_retained_stages(plan: Plan, stage_sets: list[TaskSet]) -> dict[int, RetainedStage]:
-    return {
-        index: RetainedStage(task_set.list_upstream_sets()[0], task_set, task_set)
-        for index, task_set in enumerate(stage_sets)
-        if plan.stages[index].retention
-    }
+    stages = {}
+    for index, (stage, task_set) in enumerate(zip(plan.stages, stage_sets, strict=True)):
+        if stage.retention:
+            stages[index] = RetainedStage(task_set.list_upstream_sets()[0], task_set, task_set)
+        elif stage.result_cache:
+            selection = RunSelection(0) if stage.result_cache.role == "store" else None
+            stages[index] = RetainedStage(None, task_set, task_set, selection)
+    return stages
 
 
 def prepare_layout(stage_set: TaskSet, layout: StageLayout) -> PreparedLayout:
@@ -166,17 +179,19 @@ def insert_retained_sets(stage: RetainedStage, selection: RunSelection) -> list[
     scan_set, retained_sets = stage.scan_set, stage.retained_sets
     for is_compacted in sorted({run.is_compacted for run in selection.runs}):
         runs = [run for run in selection.runs if run.is_compacted == is_compacted]
+        rows = f"rows of {sum(run.file_count for run in runs):,} files" if stage.snapshot_set else "cached results"
         retained_set = TaskSet(
             f"{scan_set.name}-{'compacted' if is_compacted else 'retained'}",
             "retained",
             scan_set.plan_index,
-            f"Reuse the rows of {sum(run.file_count for run in runs):,} files from {len(runs)} retained runs",
+            f"Reuse the {rows} from {len(runs)} retained runs",
             (1, scan_set.plan_index, 2, is_compacted),
             scan_set.inputs,
             is_planned=True,
             file_state="retained",
         )
-        stage.snapshot_set.consumer_sets.append(retained_set)
+        if stage.snapshot_set:
+            stage.snapshot_set.consumer_sets.append(retained_set)
         _replace_producers([scan_set], [scan_set, retained_set])
         stage.compacted_sets += [retained_set] if is_compacted else []
         retained_sets.append(retained_set)

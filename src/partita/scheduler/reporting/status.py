@@ -26,7 +26,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
     )
     sink_sets = graph.compaction_set.sink_sets
     metrics = functools.reduce(add_metrics, (task_set.statistics.metrics for task_set in graph.task_sets))
-    selections = (stage.selection for stage in graph.retained_stages.values())
+    selections = (stage.selection for stage in graph.retained_stages.values() if stage.snapshot_set)
     totals = run.timeline.add_totals(run.totals.loaded)
     return JobStatus(
         job_id=run.spec.job_id,

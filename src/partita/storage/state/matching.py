@@ -44,8 +44,10 @@ class RunMatch(NamedTuple):
         return int(self.covered_files["row_count"].sum()) / row_count if row_count else 1.0
 
 
-def match_runs(runs: Sequence[CachedExchange], listed: ListedFiles) -> list[RunMatch]:
-    """The run that covers the most files chooses first, and of two such runs the smaller."""
+def match_runs(runs: Sequence[CachedExchange], listed: ListedFiles | None) -> list[RunMatch]:
+    """The run that covers the most files chooses first, and of two such runs the smaller. Results have no listing."""
+    if listed is None:
+        return _match_cached_runs(runs)
     indexes = np.flatnonzero(listed.row_group_counts)
     if not runs or not len(indexes):
         return []
@@ -66,6 +68,16 @@ def match_runs(runs: Sequence[CachedExchange], listed: ListedFiles) -> list[RunM
         if is_needed.any() and (match.live_share >= _MIN_LIVE_SHARE or run.entry.size_bytes <= scanned_bytes):
             is_uncovered[match.file_indexes] = False
             matches.append(match)
+    return matches
+
+
+def _match_cached_runs(runs: Sequence[CachedExchange]) -> list[RunMatch]:
+    """Omit each run of results whose publications a compacted run has too. Their ids take the role of file indexes."""
+    matches, covered_ids = [], set[int]()
+    for run in sorted(runs, key=lambda run: -len(run.covered_files)):
+        if not covered_ids.issuperset(ids := run.covered_files["file_id"].tolist()):
+            covered_ids.update(ids)
+            matches.append(RunMatch(run, run.covered_files["file_id"].astype(np.int64), run.covered_files))
     return matches
 
 

@@ -18,6 +18,7 @@ class Purge(Record, frozen=True):
 
     table_path: str
     input_directories: frozenset[str]
+    cache_fingerprints: frozenset[str] = frozenset()
 
     def covers_any(self, directories: set[str]) -> bool:
         has_table_files = any(f"{directory}/".startswith(f"{self.table_path}/") for directory in directories)
@@ -39,13 +40,14 @@ def record_purge(storage: Storage, purge: Purge) -> None:
                 storage.write_file(f"{directory}/{storage.generate_token()}", content)
 
 
-def is_purged(storage: Storage, job_directory: str, file_paths: Iterable[str]) -> bool:
-    """Whether a purge since the job's submission covers one of file_paths. Raises OSError."""
+def is_purged(storage: Storage, job_directory: str, fingerprint: str, file_paths: Iterable[str]) -> bool:
+    """Whether a purge since the job's submission covers fingerprint or one of file_paths. Raises OSError."""
     directory = f"{job_directory}/{_PURGES_DIRECTORY}"
     storage.revalidate(directory)
     contents = [storage.read_file(f"{directory}/{name}") for name in list_if_present(storage, directory)]
     directories = resolve_directories(storage, file_paths) if contents else set()
     try:
-        return any(msgspec.msgpack.decode(content, type=Purge).covers_any(directories) for content in contents)
+        purges = [msgspec.msgpack.decode(content, type=Purge) for content in contents]
+        return any(fingerprint in purge.cache_fingerprints or purge.covers_any(directories) for purge in purges)
     except msgspec.DecodeError:  # The record is being written.
         return True

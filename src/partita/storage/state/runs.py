@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from partita.model.errors import CorruptRecordError, FormatVersionError
 from partita.model.record import Record
+from partita.model.state import CACHE_PREFIX
 from partita.model.task import ExchangeFile, FileSnapshot, KeyHistogram
 from partita.storage.job_store import JobStore
 from partita.storage.records import frame_payload, unframe_payload
@@ -19,6 +20,7 @@ from partita.storage.state.purges import is_purged
 from partita.storage.state.store import StateEntry, StateStore
 
 RUN_KEY_PREFIX = "run"
+TABLE_MARKER_PREFIX = "table-"
 _RUN_FORMAT_VERSION = 2
 """Raise it when RunManifest, the exchange file format, the fingerprint or the transport encoding of a type changes."""
 _MANIFEST_NAME = "manifest"
@@ -76,31 +78,41 @@ def publish_run(
     producer_name: str,
     manifest: RunManifest,
     files: Iterable[FileSnapshot],
-    output_table_path: str,
+    marker_names: Iterable[str],
 ) -> None:
-    """Replace the run that the job has published under producer_name, unless that is equal. Raises OSError."""
+    """Replace the run that the job has published under producer_name, unless that is equal. Raises OSError.
+
+    An earlier run of results stays valid.
+    """
     state, content = StateStore(store.storage), frame_payload(msgspec.msgpack.encode(manifest))
     prefix = f"{_format_key(fingerprint)}{store.submission_id}-{producer_name}."
     key = prefix + xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode((manifest.covered_files, manifest.exchange_files)))
     for entry in state.list_entries(prefix):
         if entry.key == key:
             return
-        state.remove_unless_used(entry, store.job_id)  # One of its files was lost, or it covers a bad file.
+        if not fingerprint.startswith(CACHE_PREFIX):
+            state.remove_unless_used(entry, store.job_id)  # One of its files was lost, or it covers a bad file.
     sizes = {file.path: file.size_bytes for file in files}
     inputs = msgspec.msgpack.encode((paths := list(sizes), list(sizes.values())))
     linked_sizes = {f"{store.job_directory}/{file.path}": file.size_bytes for file in manifest.exchange_files}
     contents = {_MANIFEST_NAME: content, _INPUTS_NAME: zlib.compress(inputs, 1)}
-    if output_table_path:
-        contents[format_table_marker(output_table_path)] = b""
-    if not is_purged(store.storage, store.job_directory, paths):
+    contents |= dict.fromkeys(marker_names, b"")
+    if not is_purged(store.storage, store.job_directory, fingerprint, paths):
         entry = state.publish_entry(key, contents, linked_sizes)
-        if is_purged(store.storage, store.job_directory, paths):  # Its listing may have preceded the publication.
+        if is_purged(store.storage, store.job_directory, fingerprint, paths):
+            # Its listing may have preceded the publication.
             state.remove_entry(entry)
 
 
 def format_table_marker(table_path: str) -> str:
     """A file of this name states that rows of the table were selected from the run."""
-    return f"table-{xxhash.xxh3_64_hexdigest(table_path.encode())}"
+    return f"{TABLE_MARKER_PREFIX}{xxhash.xxh3_64_hexdigest(table_path.encode())}"
+
+
+def parse_run_key(entry: StateEntry) -> tuple[str, str]:
+    """Return the run's fingerprint, and a name that starts with the submission id of the job that published it."""
+    _, fingerprint, name = entry.key.split("-", 2)
+    return fingerprint, name
 
 
 def _format_key(fingerprint: str) -> str:

@@ -59,6 +59,8 @@ class SelectionRequest(NamedTuple):
     discarded_names: tuple[str, ...]
     may_reuse: bool
     output_table_path: str
+    may_compact: bool = True
+    """False in a purge, whose own runs of results are the only ones that it keeps."""
 
 
 def format_selection_name(stage_name: str, generation: int) -> str:
@@ -78,16 +80,22 @@ def compute_listing_digest(listed: ListedFiles, runs: Sequence[SelectedRun]) -> 
 
 
 @translate_storage_errors()
-def commit_selection(store: JobStore, request: SelectionRequest, listed: ListedFiles) -> RunSelection:
+def commit_selection(store: JobStore, request: SelectionRequest, listed: ListedFiles | None) -> RunSelection:
     """Return the winner, which may be another driver's."""
     selection = RunSelection(request.generation, request.discarded_names)
-    if matches := _claim_runs(store, request, listed):
+    matches = _claim_runs(store, request, listed)
+    if listed is None:
+        compacted_indexes = choose_compacted_runs(matches) if request.may_compact else set()
+        runs = tuple(_describe_run(match, False, i in compacted_indexes) for i, match in enumerate(matches))
+        selection = replace(selection, runs=runs)
+    elif matches:
         segments = [
             build_segments(files["first_key"].astype(np.int64), listed.first_keys[i], listed.row_group_counts[i])
             for _, i, files in matches
         ]
         maps, compacted_indexes = encode_maps(segments), choose_compacted_runs(matches)
-        runs = tuple(_describe_run(match, segments[i], i in compacted_indexes) for i, match in enumerate(matches))
+        has_moved = [bool((rows[:, 0] != rows[:, 2]).any()) for rows in segments]
+        runs = tuple(_describe_run(match, has_moved[i], i in compacted_indexes) for i, match in enumerate(matches))
         selection = replace(
             selection,
             runs=runs,
@@ -103,12 +111,16 @@ def commit_selection(store: JobStore, request: SelectionRequest, listed: ListedF
     )
 
 
-def _claim_runs(store: JobStore, request: SelectionRequest, listed: ListedFiles) -> list[RunMatch]:
+def _claim_runs(store: JobStore, request: SelectionRequest, listed: ListedFiles | None) -> list[RunMatch]:
     """Remove the runs that the request rejects, and mark those that the job will read."""
     state = StateStore(store.storage)
     runs = []
     for run in read_runs(state, request.fingerprint):
-        is_rebuilt = not request.may_reuse and np.isin(run.covered_files["file_id"], listed.file_ids).any()
+        is_rebuilt = (
+            listed is not None
+            and not request.may_reuse
+            and np.isin(run.covered_files["file_id"], listed.file_ids).any()
+        )
         if is_rebuilt or run.entry.name in request.discarded_names:
             with suppress(OSError):
                 state.remove_entry(run.entry)
@@ -128,7 +140,7 @@ def _claim_runs(store: JobStore, request: SelectionRequest, listed: ListedFiles)
     return list(filter(None, store.storage.run_parallel(claim_run, match_runs(runs, listed), min_items_per_thread=1)))
 
 
-def _describe_run(match: RunMatch, segments: Integers, is_compacted: bool) -> SelectedRun:
+def _describe_run(match: RunMatch, has_moved: bool, is_compacted: bool) -> SelectedRun:
     entry, manifest = match.run
     checksums = match.covered_files["row_count"], match.covered_files["fingerprint"]
     files = np.stack((match.file_indexes, *checksums))[:, match.file_indexes.argsort()]
@@ -139,6 +151,6 @@ def _describe_run(match: RunMatch, segments: Integers, is_compacted: bool) -> Se
         tuple(replace(file, path=f"../{entry.get_path(file.path)}") for file in manifest.exchange_files),
         manifest.histogram,
         manifest.bucket_count,
-        len(match.covered_files) < len(match.run.covered_files) or bool((segments[:, 0] != segments[:, 2]).any()),
+        len(match.covered_files) < len(match.run.covered_files) or has_moved,
         is_compacted,
     )

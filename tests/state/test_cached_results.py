@@ -1,0 +1,180 @@
+"""A function with cache=True receives only the arguments that no earlier job has passed to it."""
+
+import random
+import shutil
+
+import pyarrow.parquet as pq
+import pytest
+
+from partita.model.table import TableOptions
+from partita.storage.state.removal import purge_runs
+from tests.physical.test_call_stages import GPU, QUERIES, build_corpus
+from tests.support.in_process_cluster import draw_scaled_config
+from tests.support.scoring import Scorer
+
+SCORES = "SELECT *, score(text) AS model FROM {pages}"
+
+
+@pytest.fixture
+def scorer(tmp_path):
+    return Scorer(build_corpus(tmp_path), is_cached=True, version="1")
+
+
+def list_result_runs(scorer):
+    return [path for path in scorer.corpus.list_runs() if "-results" in path.name]
+
+
+@pytest.mark.parametrize("seed", range(len(QUERIES)))
+def test_second_job_passes_only_new_arguments(tmp_path, seed):
+    generator = random.Random(seed)
+    corpus = build_corpus(tmp_path, seed, draw_scaled_config(generator))
+    scorer = Scorer(corpus, is_cached=True, version="1", resources=GPU * (seed % 2))
+    scorer.run_query(QUERIES[seed], late_materialization=generator.choice(["auto", "on", "off"]))
+    first_arguments = set(scorer.arguments)
+    assert first_arguments <= scorer.expected_arguments
+    scorer.run_query(QUERIES[seed], late_materialization=generator.choice(["auto", "on", "off"]))
+    assert set(scorer.arguments) <= {"bad"}
+    corpus.write_pages("pages/a", 7)
+    scorer.run_query(QUERIES[seed])
+    assert set(scorer.arguments) <= scorer.expected_arguments and len(scorer.arguments) <= 14
+
+
+@pytest.mark.parametrize("settings", [{}, {"table": TableOptions()}, {"shard_count": 2}])
+def test_results_survive_a_rewritten_reordered_and_widened_input(scorer, settings):
+    scorer.run_query(SCORES, **settings)
+    pages = pq.read_table(directory := scorer.corpus.directory / "pages").sort_by([("id", "descending")])
+    shutil.rmtree(directory)
+    new_pages = pq.read_table(scorer.corpus.write_pages("pages/new", 3, extra=[0, 1, 2]))
+    pq.write_table(pages.append_column("extra", pages["id"]), directory / "all.parquet", row_group_size=17)
+    scorer.run_query(SCORES, **settings)
+    assert scorer.arguments == [text[:12] for text in new_pages["text"].to_pylist()]
+
+
+def test_refresh_with_a_condition_on_a_joined_column_passes_only_new_texts(scorer):
+    value = "CASE WHEN b.id % 2 = 0 THEN score(p.text) END"
+    query = f"SELECT p.*, {value} AS model FROM {{pages}} p JOIN {{blocklist}} b USING (url)"
+    scorer.run_query(query, table=TableOptions())
+    first_arguments = set(scorer.arguments)
+    scorer.corpus.write_pages("pages/p")
+    scorer.run_query(query, table=TableOptions())
+    assert set(scorer.arguments) == scorer.expected_arguments - first_arguments != set()
+
+
+def test_key_has_the_version_and_the_constants_but_not_the_resources(scorer):
+    scorer.run_query(SCORES)
+    scorer.options["resources"] = GPU
+    scorer.run_query("SELECT id, score(text) FROM {pages} WHERE id % 2 = 0")
+    assert not scorer.arguments
+    scorer.options["version"] = "2"
+    scorer.run_query(SCORES)
+    assert len(scorer.arguments) == 120
+    for suffix in "ab":
+        scorer.run_query(f"SELECT id, [score(item || '{suffix}') FOR item IN [text]] FROM {{pages}}")
+        assert len(scorer.arguments) == 120
+
+
+def test_equal_values_with_another_representation_have_their_own_results(scorer):
+    values = (
+        "(VALUES (0.0::DOUBLE, INTERVAL 1 MONTH), ('-0.0'::DOUBLE, INTERVAL 1 MONTH), (0.0, INTERVAL 30 DAY)) t(x, y)"
+    )
+    scorer.run_query(f"SELECT TRY(score(x::VARCHAR || y::VARCHAR)) FROM {values}")
+    assert len(scorer.arguments) == 3
+
+
+@pytest.mark.parametrize(("call", "on_error"), [("TRY(score(text))", "raise"), ("score(text)", "null")])
+def test_errors_are_retried_without_exceeding_the_limit(scorer, call, on_error):
+    scorer.options["on_error"], query = on_error, f"SELECT id, {call} FROM {{pages}}"
+    scorer.corpus.write_pages("pages/bad", 20, text=[f"bad {index}" for index in range(20)])
+    scorer.run_query(query)
+    for is_repaired in (False, True):
+        if is_repaired:
+            scorer.log_path.with_suffix(".repaired").touch()
+        scorer.run_query(query)
+        assert sum(text.startswith("bad") for text in set(scorer.arguments)) == 20 and len(scorer.arguments) < 30
+    scorer.run_query(query)
+    assert sum(text.startswith("bad") for text in scorer.arguments) < 3  # Those for which it returns None.
+
+
+def test_error_that_becomes_another_value_is_not_cached(scorer):
+    scorer.corpus.write_pages("pages/bad", 1, text=["bad"])
+    scorer.options["on_error"], query = "null", "SELECT id, [coalesce(score(t), -1) FOR t IN [text]] FROM {pages}"
+    scorer.run_query(query)
+    scorer.log_path.with_suffix(".repaired").touch()
+    scorer.run_query(query)
+    assert not list_result_runs(scorer)
+
+
+@pytest.mark.parametrize("damage", ["remove", "flip", "manifest"])
+def test_damage_costs_only_the_results_of_one_run(scorer, damage):
+    scorer.run_query(SCORES)
+    (first_run,) = list_result_runs(scorer)
+    scorer.corpus.write_pages("pages/p", 9)
+    scorer.run_query(SCORES)
+    (run,) = set(list_result_runs(scorer)) - {first_run}
+    path = run / "manifest" if damage == "manifest" else next(run.glob("*.exchange"))
+    content = path.read_bytes()
+    path.unlink()
+    if damage != "remove":
+        path.write_bytes(content[:20] + bytes([content[20] ^ 1]) + content[21:])
+    scorer.run_query(SCORES)
+    assert len(scorer.arguments) == 9
+    scorer.run_query(SCORES)
+    assert not scorer.arguments
+
+
+def test_runs_are_compacted_without_losing_a_result(scorer):
+    for night in range(9):
+        scorer.corpus.write_pages(f"pages/night{night}", 5)
+        scorer.run_query(f"SELECT score(text) FROM '{scorer.corpus.directory}/pages/night{night}.parquet'")
+    assert len(list_result_runs(scorer)) <= 5
+    scorer.run_query(SCORES)
+    assert len(scorer.arguments) == 120
+
+
+@pytest.mark.parametrize(
+    "query", [SCORES, "SELECT *, score(text) AS model FROM {pages} ANTI JOIN {blocklist} USING (url)"]
+)
+def test_purge_keeps_exactly_the_results_that_it_looks_up(scorer, query):
+    scorer.options["version"] = "0"
+    scorer.run_query(query, table=TableOptions())
+    scorer.options["version"] = "1"
+    scorer.run_query(query, table=TableOptions())
+    arguments = scorer.arguments
+    (path := scorer.corpus.directory / "pages/m.parquet").rename(moved_path := path.with_suffix(".removed"))
+    scorer.run_query(query, table=TableOptions(purge_deleted=True))
+    assert not scorer.arguments and len(list_result_runs(scorer)) == 1
+    moved_path.rename(path)
+    scorer.run_query(query)
+    assert scorer.arguments == [text for text in arguments if text.startswith("100")]
+
+
+def test_purge_of_the_input_by_a_job_without_the_function_keeps_the_results(scorer):
+    scorer.run_query(SCORES)
+    directory = scorer.corpus.directory
+    purge_runs(scorer.corpus.cluster.storage, f"{directory}/pages", [f"{directory}/pages/m.parquet"])
+    scorer.run_query(SCORES)
+    assert not scorer.arguments
+
+
+def test_job_that_was_unfinished_during_a_purge_stores_no_result(scorer):
+    cluster = scorer.corpus.cluster
+    job = cluster.submit_request(scorer.build_request(SCORES, scorer.corpus.directory / "earlier"))
+    scorer.run_query(SCORES + " WHERE id % 2 = 0", table=TableOptions(purge_deleted=True))
+    cluster.run_job(job)
+    scorer.run_query(SCORES)
+    assert len(scorer.arguments) == 60
+
+
+def test_job_without_state_uses_no_cache(scorer):
+    scorer.run_query(SCORES)
+    scorer.run_query(SCORES, uses_state=False)
+    assert len(scorer.arguments) == 120
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_faults_change_no_result(tmp_path, seed):
+    corpus = build_corpus(tmp_path, seed, draw_scaled_config(random.Random(seed)))
+    scorer, corpus.cluster.max_fault_count = Scorer(corpus, is_cached=True, version="1"), 5
+    for night in range(3):
+        corpus.write_pages(f"pages/night{night}", 10)
+        scorer.run_query(QUERIES[seed], may_discard_runs=True)
