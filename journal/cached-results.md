@@ -44,6 +44,6 @@ The results took 35 bytes each.
 
 ## Limits
 
-- Every job reads all runs of the call, 35 bytes an entry, however few rows it has. Skipping blocks by the job's keys was not built.
+- A job reads all runs of the call, unless a task has fewer rows than the runs have blocks. It then skips blocks, as an iteration does.
 - Results are published when the call's stage is complete. A job that is cancelled before that leaves none, and a failed one needs `resume`.
 - One lost file discards its whole run. Entries of deleted texts stay until a purge, or until no job has used the call for 7 days.

@@ -165,6 +165,14 @@ def test_job_that_was_unfinished_during_a_purge_stores_no_result(scorer):
     assert len(scorer.arguments) == 60
 
 
+def test_small_job_reads_few_blocks_of_a_large_cache(scorer):
+    query = "SELECT score(range::VARCHAR) FROM range({})"
+    scorer.run_query(query.format(40_000))
+    full_bytes, small_bytes = (scorer.run_query(query.format(count)).shuffle_read_bytes for count in (40_000, 1))
+    (run,) = list_result_runs(scorer)
+    assert not scorer.arguments and small_bytes < sum(path.stat().st_size for path in run.iterdir()) < full_bytes
+
+
 def test_job_without_state_uses_no_cache(scorer):
     scorer.run_query(SCORES)
     scorer.run_query(SCORES, uses_state=False)
