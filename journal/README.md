@@ -11,7 +11,7 @@ of their time, and [the docs](../docs/internals/architecture.md) describe today'
 | CSV, JSON and dirty input | [csv-grammar](csv-grammar.md), [csv-casts](csv-casts.md), [json-schema](json-schema.md), [unchecked-inputs](unchecked-inputs.md), [dirty-input](dirty-input.md), [text-input-checks](text-input-checks.md) |
 | Reading and writing Parquet | [fetch-stage](fetch-stage.md), [per-column-data-path](per-column-data-path.md), [parquet-sink](parquet-sink.md), [text-pages](text-pages.md), [page-selection](page-selection.md), [wide-rows](wide-rows.md), [fixed-costs](fixed-costs.md) |
 | Outputs | [output-file-sizes](output-file-sizes.md), [partitioned-output](partitioned-output.md), [shards](shards.md), [fixed-shard-plans](fixed-shard-plans.md) |
-| Commit | [commit-protocol](commit-protocol.md), [compare-and-swap](compare-and-swap.md), [commit-tickets](commit-tickets.md), [recursive-globs](recursive-globs.md), [late-links](late-links.md), [late-drivers](late-drivers.md), [hidden-manifest](hidden-manifest.md) |
+| Commit | [commit-protocol](commit-protocol.md), [compare-and-swap](compare-and-swap.md), [job-index](job-index.md), [commit-tickets](commit-tickets.md), [recursive-globs](recursive-globs.md), [late-links](late-links.md), [late-drivers](late-drivers.md), [hidden-manifest](hidden-manifest.md) |
 | Job ids and upgrades | [required-job-ids](required-job-ids.md), [repeating-a-run](repeating-a-run.md), [write-identity](write-identity.md), [format-migration](format-migration.md) |
 | Delta tables | [refresh](refresh.md), [incremental-plan](incremental-plan.md), [stale-values](stale-values.md), [table-measures](table-measures.md), [table-ageing](table-ageing.md), [table-log](table-log.md), [table-integrity](table-integrity.md) |
 | Retained state | [retained-runs](retained-runs.md), [evidence-for-reuse](evidence-for-reuse.md), [next-full-run](next-full-run.md) |

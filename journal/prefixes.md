@@ -90,14 +90,3 @@ Dividing tasks has no measurable cost without faults. The main job on 1.4 GB wit
 | c422b928, before prefixes | 17.0, 17.9, 17.8 | 8 |
 | With prefixes | 18.6, 16.7, 18.4 | 12 |
 | The same, with no task divided | 16.4, 17.8, 19.2 | 12 |
-
-## Old jobs
-
-CPU seconds with 2,800 finished jobs, one run each. `status` now reads only the newest jobs with generated ids, but still every job with a chosen id.
-`gc` still lists the records of each job once. An index would remove both, but it would hide a job that reuses the id of removed records, so none was built.
-
-| Command | Before | After |
-|---|---|---|
-| `status` | 0.37 | 0.09 |
-| `gc`, jobs within the retention period | 2.4 | 2.3 |
-| `gc`, jobs that it has collected before | 1.8 | 0.08 |

@@ -63,8 +63,23 @@ A Snappy block is a sequence of literals and copies. Python finds the elements' 
 after a literal with the previous 64 KiB. Only a page above a sixth of the task's memory takes this path. A file-backed mapping would
 have covered LZ4 too, but counts as resident memory and has no checksum.
 
+## Without estimates
+
+The restart needs no estimate, but the divided SQL did: a window or an aggregate over text that was estimated as narrow had none. A worker cannot plan, so each
+stage now carries a second divided SQL in which every value of variable width is a reference. It runs from the second memory failure that splits and slots did not help.
+Planning time did not change measurably (0.23 to 0.33 s for five jobs, with or without it), and their plans grew by 0 to 29%.
+
+| Case, on one slot | Before | Now |
+|---|---|---|
+| `lag` or `median` over 30,000 results of `repeat` of 8 KB, 400 MB | Fails | Commits after two failed attempts |
+| `approx_count_distinct(text)` in a window | Fails | Commits at once. DuckDB's hash of an integer is a bijection, so the window gets the integer that has the text's hash, and the estimate is DuckDB's own. |
+| `histogram(text)` in a window | Fails | Commits at once, over ordered references whose keys are loaded like a list |
+| `lag` over 3 million rows of 160 bytes, 200 MB | Fails | Fails with references alone: DuckDB took 80 MiB under a limit of 48. With 32 it commits at 186 MB, so the first such attempt has two thirds of the limit. |
+
+Rejected on paper: `list_aggregate(list(reference) OVER w, name)` would serve every function, but is quadratic for an unbounded frame. A heap that is backed by a
+file would serve every case, but needs native code: allocators assume that a page is zero after `madvise`, so remapping theirs could give wrong rows.
+
 ## Open
 
-`tests/known_issues/test_task_memory.py`: functions that hash or count the values themselves, LZ4 pages, and the case above.
-The restart needs no estimate, but the divided SQL does: a window or an aggregate over text that is estimated as narrow has none, and fails
-as in the release (30,000 results of `repeat` of 8 KB under one key, at 400 MiB).
+`tests/known_issues/test_task_memory.py`: `approx_top_k`, whose result depends on hashes and values; histograms with bins; comparisons of nested values; LZ4 and nested pages.
+A narrow query is an input of both divided forms, so it gets no references for a column that is estimated as narrow. That was not tested.

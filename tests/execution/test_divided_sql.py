@@ -83,6 +83,9 @@ def pages_path(tmp_path_factory):
         f"SELECT id, list(text) {NEARBY}, list(DISTINCT boilerplate ORDER BY boilerplate) {NEARBY} FROM pages",
         f"SELECT id, list(page) FILTER (day = 1) {NEARBY}, list(tokens) {NEARBY} FROM pages",
         f"SELECT id, median(text) {NEARBY}, quantile_disc(boilerplate, [0.1, 0.9]) {NEARBY} FROM pages",
+        f"SELECT id, approx_count_distinct(text) {NEARBY}, approx_count_distinct(html) {BY_ID} FROM pages",
+        f"SELECT id, approx_count_distinct(tokens) {BY_ID}, approx_count_distinct(page) {BY_ID} FROM pages",
+        f"SELECT id, histogram(boilerplate) {NEARBY}::VARCHAR, histogram(html) FILTER (id % 7 = 0) {NEARBY} FROM pages",
         f"SELECT id, mode(boilerplate ORDER BY id) {BY_ID}, min(boilerplate, 2) {NEARBY} FROM pages",
         f"SELECT id, round(entropy(boilerplate) {NEARBY}, 6), max(upper(text)) {NEARBY} FROM pages",
         f"SELECT id, lag(url, 1, text) {BY_ID}, lead(text, 1, md5(html)) {BY_ID}, max(md5(html)) {BY_ID} FROM pages",
@@ -212,8 +215,9 @@ def test_large_limit_of_computed_text_spills(grouping, tmp_path):
         "SELECT id // 3, string_agg(text ORDER BY id), list(html ORDER BY text, id) FROM pages GROUP BY ALL",
     ],
 )
-def test_retry_with_divided_sql_matches_duckdb(query, pages_path, tmp_path, monkeypatch):
-    monkeypatch.setattr("tests.support.inline.QueryTask", partial(QueryTask, memory_failure_count=1))
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_retry_with_divided_sql_matches_duckdb(query, failure_count, pages_path, tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.support.inline.QueryTask", partial(QueryTask, memory_failure_count=failure_count))
     with mock.patch.object(stage_query, "run_divided_step", wraps=run_divided_step) as sort:
         check_query(query, pages_path, tmp_path)
     assert sort.called

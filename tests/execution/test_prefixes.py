@@ -208,3 +208,12 @@ def test_file_with_a_large_footer_is_scanned_by_one_query(jobs, monkeypatch):
 def test_request_ends_a_task_after_its_first_query_unless_it_is_nearly_done(monkeypatch):
     assert list_query_ranges(monkeypatch, 0.5, lambda: True) == ([(0, 1)], Remainder(KeyRange(1, 100), 0.99))
     assert list_query_ranges(monkeypatch, 0.001, lambda: True)[1] is None
+
+
+@pytest.mark.parametrize(("prefix_share", "expected_end"), [(0.01, 1), (0.14, 1), (0.16, 2), (0.5, 5), (0.9, 10)])
+def test_planned_prefix_ends_at_the_nearest_unit(prefix_share, expected_end):
+    ranges = QueryRanges([KeyRange(0, 10)], [(key, 10 << 20) for key in range(10)], 0, bool, prefix_share)
+    assert list(ranges)[-1].end == expected_end
+    assert (ranges.remainder and ranges.remainder.key_range) == (
+        KeyRange(expected_end, 10) if expected_end < 10 else None
+    )

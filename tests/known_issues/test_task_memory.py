@@ -16,21 +16,12 @@ ROW_COUNT = 30_000
 ROWS = f"SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range({ROW_COUNT})"
 
 
-@mark_known_issue("DuckDB sorts the wide values that a window hashes or counts", raises=TaskMemoryError)
-@pytest.mark.parametrize("aggregate", ["approx_count_distinct(text)", "histogram(text)"])
+@mark_known_issue("DuckDB sorts the wide values that a window inspects", raises=TaskMemoryError)
+@pytest.mark.parametrize("aggregate", ["approx_top_k(text, 2)", "max([text])"])
 def test_window_aggregates_wide_text_of_a_hot_key(tmp_path, aggregate):
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
     call = f"{aggregate} OVER (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"
     query = f"SELECT id, md5(({call})::VARCHAR) FROM '{tmp_path}/pages.parquet'"
-    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)", memory_limit_bytes=400 << 20)
-    assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
-
-
-@mark_known_issue("only values that the planner estimates as wide get references", raises=TaskMemoryError)
-def test_window_over_a_hot_key_of_text_that_is_wider_than_its_estimate(tmp_path):
-    run_in_duckdb(f"COPY (SELECT id, url, text[:32] AS word FROM ({ROWS})) TO '{tmp_path}/words.parquet'")
-    rows = f"SELECT id, url, repeat(word, 250) AS text FROM '{tmp_path}/words.parquet'"
-    query = f"SELECT id, md5(lag(text) OVER (PARTITION BY url ORDER BY text) || text) FROM ({rows})"
     run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)", memory_limit_bytes=400 << 20)
     assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
 
@@ -46,14 +37,3 @@ def test_lz4_page_larger_than_the_memory_limit(tmp_path):
         result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB", "--json")
         assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 300_000_000  # A poll may miss the peak.
     assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
-
-
-@mark_known_issue("DuckDB's sort allocates more beside its limit than the smallest task has left")
-def test_window_over_millions_of_rows_of_one_key_with_the_least_memory(tmp_path):
-    rows = "SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 5) AS text FROM range(3000000)"
-    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 10000, COMPRESSION zstd)")
-    query = f"SELECT id, md5(lag(text) OVER (PARTITION BY url ORDER BY id) || text) FROM '{tmp_path}/pages.parquet'"
-    (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    with expect_known_issue():
-        result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=200MB", "--json")
-        assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 180_000_000  # It must not depend on a poll.

@@ -3,6 +3,7 @@
 import itertools
 import random
 from collections import defaultdict
+from statistics import median
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from partita.model.plan import KeyRange
 from partita.model.settings import JobSettings
 from partita.model.status import FINAL_JOB_STATES
 from partita.model.task import QueryTask, Remainder
-from partita.scheduler.commands import RequestPrefix, StopAttempt
+from partita.scheduler.commands import RequestPrefix, StartAttempt, StopAttempt
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TIMER_SECONDS, FakeCluster, get_task_id
 from tests.simulation.executor import cut_task
@@ -105,6 +106,14 @@ def test_tasks_that_outlast_every_worker_commit_in_prefixes(tmp_path, worker_cou
     submit_tasks_of_32_seconds(cluster := SlowCluster(tmp_path, worker_count), 3 * worker_count)
     assert cluster.run_job(inject_fault=cluster.limit_lifetimes(seed)) < 1.5 * 3 * 32
     assert cluster.run_to_commit().failed_attempt_count > worker_count
+
+
+def test_attempts_know_their_prefix_in_advance_while_workers_are_lost(tmp_path):
+    submit_tasks_of_32_seconds(cluster := SlowCluster(tmp_path, 5), 10)
+    cluster.run_job(inject_fault=cluster.limit_lifetimes(0))
+    tasks = [start.assignment.task for start in cluster.list_commands(StartAttempt)]
+    seconds = [task.prefix_share * count_row_groups(task) for task in tasks if count_row_groups(task) > 10]
+    assert seconds[:5] == [32] * 5 and 2 < median(seconds) < 5
 
 
 def test_no_prefix_is_routine_and_one_outage_affects_only_the_lost_attempts(tmp_path):
@@ -209,6 +218,18 @@ def test_small_job_borrows_a_slot_and_no_attempt_ends_early(tmp_path):
     assert not cluster.list_commands(RequestPrefix | StopAttempt)
 
 
+@pytest.mark.parametrize("can_borrow", [True, False])
+def test_job_of_5_slot_seconds_ends_before_the_long_tasks(tmp_path, can_borrow, monkeypatch):
+    if not can_borrow:
+        monkeypatch.setattr("partita.scheduler.dispatch.borrowing._MAX_TASK_BYTES", -1)
+    cluster = start_long_job(tmp_path)
+    for worker_id in ("worker0", "worker1"):
+        cluster.slowdowns[worker_id] = 0.5  # A task of 0.5 s ends before its lender is asked for a prefix.
+    cluster.submit_job(plans.build_scan_plan(), "small", 10, 1, JobSettings(task_size_bytes=1))
+    assert cluster.run_job("small") < 8
+    assert cluster.get_status("small").state == "committed" and cluster.prefix_count <= 2 * (not can_borrow)
+
+
 @pytest.mark.parametrize("can_commit_prefix", [True, False])
 def test_lender_frees_its_slot_if_the_borrower_is_slow(tmp_path, can_commit_prefix):
     cluster = start_long_job(tmp_path, worker_count=1)
@@ -256,3 +277,21 @@ def test_slow_worker_costs_little_more_than_its_slot(tmp_path):
     cluster.slowdowns["worker0"] = 10
     assert cluster.run_job() < 1.15 * 16 * 32 / 7
     cluster.run_to_commit()
+
+
+def test_worker_that_was_slow_for_long_gets_no_task_of_the_tail(tmp_path):
+    submit_tasks_of_32_seconds(cluster := SlowCluster(tmp_path, 4), 11)
+    cluster.slowdowns["worker0"] = 10
+    cluster.run_job(can_commit_prefix=False)
+    starts = [start for start in cluster.list_commands(StartAttempt) if get_task_id(start).startswith("stage0")]
+    assert [start.worker_id for start in starts].count("worker0") == 1
+
+
+def test_only_task_of_a_snapshot_on_an_unproven_worker_is_duplicated_within_seconds(cluster):
+    cluster.submit_job(plans.build_scan_plan(), "earlier")
+    cluster.run_to_commit("earlier")
+    cluster.add_worker("new", 8)
+    cluster.submit_job(plans.build_scan_plan(), file_count=1)
+    cluster.run_to_set("snapshot0")
+    cluster.advance_time(3)
+    assert len(cluster.list_running("snapshot0")) == 2

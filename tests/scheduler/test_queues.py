@@ -11,7 +11,7 @@ from partita.model.settings import JobSettings
 from partita.scheduler import commands, events
 from partita.worker.assignment_queue import AssignmentQueue
 from tests.scheduler import plans
-from tests.scheduler.fake_cluster import JOB_ID, FakeCluster
+from tests.scheduler.fake_cluster import JOB_ID, FakeCluster, get_task_id
 
 SMALL_TASKS = JobSettings(task_size_bytes=1)
 
@@ -117,6 +117,24 @@ def test_loss_of_a_worker_counts_only_its_started_attempts(cluster):
     cluster.kill_worker("a")
     status = cluster.run_to_commit()
     assert (status.lost_attempt_count, status.attempt_count) == (2, status.task_count + 2)
+
+
+def test_queued_task_that_kills_its_worker_is_charged_instead_of_its_predecessors(tmp_path):
+    cluster, worker_ids = QueueingCluster(tmp_path, {"worker0": 1}), (f"worker{index}" for index in range(1, 100))
+    cluster.submit_job(plans.build_scan_plan(), file_count=16, settings=SMALL_TASKS)
+    fatal_task_id = "stage0-00000014-00000014"
+
+    def end_attempt(start):
+        cluster.release_slot(start)
+        if fatal_task_id in map(get_task_id, cluster.list_running()):
+            cluster.kill_worker(start.worker_id)
+            cluster.advance_time(3)
+            cluster.add_worker(next(worker_ids), 1)
+        else:
+            cluster.finish_attempt(start)
+
+    message = cluster.run_to_end(end_attempt=end_attempt).error.message
+    assert message.endswith(f"workers were lost while they ran task {fatal_task_id}")
 
 
 def test_new_driver_adopts_the_queues(cluster):

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from partita.model.job import Preconditions
 from partita.model.settings import JobSettings
-from partita.storage.layout import STATE_DIRECTORY, TOP_LEVEL_DIRECTORIES
+from partita.storage.layout import MANAGED_DIRECTORIES, STATE_DIRECTORY, TOP_LEVEL_DIRECTORIES
 from partita.storage.submission import build_job_spec
 from tests.simulation.checker import FINAL_DECISIONS, Checker
 from tests.simulation.clients import Clients
@@ -125,7 +125,7 @@ class Cluster:
         process = self.clients.collect_garbage(0.0, clock_offset=1e6)
         while process.is_alive:
             self.world.kernel.run_until(self.world.kernel.now + 3.0)
-        names = sorted(set(self._find("").entries) - {*TOP_LEVEL_DIRECTORIES, STATE_DIRECTORY})
+        names = sorted(set(self._find("").entries) - set(MANAGED_DIRECTORIES))
         names += [
             name for path in ("scratch", STATE_DIRECTORY) if self._find(path) for name in self._find(path).entries
         ]

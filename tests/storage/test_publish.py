@@ -34,7 +34,7 @@ def test_output_appears_only_at_publish_and_survives_cleanup(storage, store, out
     assert read_values(output_path) is None
     clean_up_job(store, roll_forward(store))
     assert read_values(output_path) == [1, 2]
-    assert sorted(os.listdir(storage.directory)) == ["epochs", "jobs", "reserve", "scratch", "trash"]
+    assert sorted(os.listdir(storage.directory)) == ["epochs", "job-index", "jobs", "reserve", "scratch", "trash"]
     assert pyarrow.dataset.dataset(output_path).count_rows() == 2
 
 

@@ -1,6 +1,8 @@
 """A spill directory that is full or has been removed."""
 
 import shutil
+import subprocess
+import sys
 
 import duckdb
 import pytest
@@ -25,6 +27,19 @@ def test_removed_spill_root_is_created_again(tmp_path):
         create_spill_directory(root / "executor")
         assert (root / "executor").is_dir() and root.stat().st_mode & 0o077 == 0
     assert not root.exists()
+
+
+def test_new_worker_removes_the_spill_root_of_a_killed_worker_but_not_that_of_a_live_one(tmp_path):
+    program = (
+        "import os, pathlib, sys; from partita.worker.spill import create_spill_root\n"
+        "with create_spill_root(pathlib.Path(sys.argv[1])): os.kill(os.getpid(), 9)"
+    )
+    with create_spill_root(tmp_path) as live_root:
+        subprocess.run([sys.executable, "-c", program, tmp_path], check=False)
+        assert len(list(tmp_path.iterdir())) == 2
+        (unlocked_root := tmp_path / "partita-spill-starting").mkdir()
+        with create_spill_root(tmp_path) as new_root:
+            assert set(tmp_path.iterdir()) == {live_root, unlocked_root, new_root}
 
 
 def test_symbolic_link_in_place_of_the_spill_root_is_refused(tmp_path):

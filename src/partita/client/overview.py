@@ -1,9 +1,8 @@
 """Lists the jobs of a storage directory, with the driver and workers if a driver answers."""
 
-import heapq
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
-from itertools import filterfalse
+from itertools import islice
 
 from partita.client.job import JobClient
 from partita.control.client import DriverClient
@@ -13,13 +12,13 @@ from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotF
 from partita.model.job import JobSpec
 from partita.model.record import Record
 from partita.model.status import JobStatus, WorkerStatus
+from partita.storage.interface import is_present, translate_storage_errors
+from partita.storage.job_index import IndexEntry, is_index_complete, iterate_entries, read_entries
 from partita.storage.job_store import JobStore
-from partita.storage.layout import UNPUBLISHED_DIRECTORY_PATTERN
+from partita.storage.layout import get_record_directory
 from partita.storage.posix import PosixStorage
 from partita.storage.records import skip_inaccessible_job
-from partita.storage.submission import is_generated_job_id, list_job_ids, list_open_job_ids
-
-_READ_BATCH_SIZE = 64
+from partita.storage.submission import list_job_ids, list_open_job_ids
 
 
 class ClusterOverview(Record, frozen=True):
@@ -60,13 +59,9 @@ def read_overview(storage: PosixStorage, finished_job_limit: int | None) -> Clus
             return job.add_saved_task_count(job.read_recorded_status(live_statuses.get(spec.job_id)))
         return None
 
-    def read_specs(job_ids: Iterable[str]) -> list[JobSpec]:
-        return list(filter(None, storage.run_parallel(read_spec, sorted(job_ids))))
-
-    job_ids = set(list_job_ids(storage))
-    listed_ids = job_ids if finished_job_limit is None else set(list_open_job_ids(storage))
-    finished_specs = _select_newest_jobs(job_ids - listed_ids, finished_job_limit or 0, read_specs)
-    specs = sorted(read_specs(listed_ids) + finished_specs, key=lambda spec: spec.submitted_at)
+    job_ids = set(list_job_ids(storage) if finished_job_limit is None else list_open_job_ids(storage))
+    job_ids.update(islice(_iterate_finished_job_ids(storage, job_ids.copy()), finished_job_limit or 0))
+    specs = sorted(filter(None, storage.run_parallel(read_spec, sorted(job_ids))), key=lambda spec: spec.submitted_at)
     return ClusterOverview(
         driver=cluster.driver if cluster else None,
         driver_error=driver_error,
@@ -77,20 +72,13 @@ def read_overview(storage: PosixStorage, finished_job_limit: int | None) -> Clus
     )
 
 
-def _select_newest_jobs(
-    job_ids: set[str], count: int, read_specs: Callable[[Iterable[str]], list[JobSpec]]
-) -> list[JobSpec]:
-    """Omits queries. Generated ids sort by the second of submission, so the older ones need no read."""
-    generated_ids = sorted(filter(is_generated_job_id, job_ids), reverse=True)
-    specs: list[JobSpec] = []
-    for start in range(0, len(generated_ids), _READ_BATCH_SIZE):
-        specs += filterfalse(_is_query, read_specs(generated_ids[start : start + _READ_BATCH_SIZE]))
-        if len(specs) >= count + _READ_BATCH_SIZE:  # An id is generated before its job is planned.
-            break
-    specs += filterfalse(_is_query, read_specs(job_ids.difference(generated_ids)))
-    return heapq.nlargest(count, specs, key=lambda spec: spec.submitted_at)
-
-
-def _is_query(spec: JobSpec) -> bool:
-    """Whether the job's rows only went to its client, as those of `partita sql` and Dataset.count do."""
-    return bool(UNPUBLISHED_DIRECTORY_PATTERN.search(spec.output_path))
+def _iterate_finished_job_ids(storage: PosixStorage, excluded_ids: set[str]) -> Iterator[str]:
+    """Yields the newest first, without queries. Adds each to excluded_ids, because an id can have stale entries."""
+    entries: Iterable[IndexEntry] = iterate_entries(storage)
+    if not is_index_complete(storage):
+        entries = sorted(read_entries(storage, set(list_job_ids(storage)) - excluded_ids), reverse=True)
+    with translate_storage_errors():
+        for _, kind, job_id in entries:
+            if kind != "query" and job_id not in excluded_ids and is_present(storage, get_record_directory(job_id)):
+                excluded_ids.add(job_id)
+                yield job_id

@@ -1,7 +1,7 @@
 """The resources, file names and counters of one task attempt."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from partita.model.memory import MemoryBudget, divide_memory
@@ -41,6 +41,8 @@ class TaskContext:
     counts_cache_hits: bool = False
     memory_failure_count: int = 0
     """The number of earlier attempts on these rows that ran out of memory. Each makes decoded batches smaller."""
+    has_small_duckdb_limit: bool = False
+    """DuckDB allocates memory beside its limit, for which the smallest tasks have no room. References need less."""
     has_repeated_map_keys: bool = False
     """Set when DuckDB has rejected such a map, before the task starts again on a slower path."""
     umask: int = 0
@@ -62,7 +64,8 @@ class TaskContext:
 
     @property
     def budget(self) -> MemoryBudget:
-        return divide_memory(self.memory_limit_bytes)
+        budget = divide_memory(self.memory_limit_bytes)
+        return replace(budget, duckdb_bytes=budget.duckdb_bytes * 2 // 3) if self.has_small_duckdb_limit else budget
 
     @property
     def progress(self) -> float:

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 import time
 from collections.abc import Callable, Iterator, Sequence
 
@@ -27,10 +28,11 @@ class QueryRanges:
         units: Sequence[tuple[int, float]],
         repeated_bytes: int,
         is_prefix_requested: Callable[[], bool],
+        prefix_share: float = 1.0,
     ) -> None:
         """key_ranges cover the task in order, and no query spans two. units are the start keys and the decoded bytes of
         the parts that no query divides, in key order. With fewer than two, the queries are key_ranges.
-        Each query reads repeated_bytes of broadcast inputs again.
+        Each query reads repeated_bytes of broadcast inputs again. prefix_share is that of QueryTask.
         """
         self.remainder: Remainder | None = None
         """Set if the iteration has ended before the last key."""
@@ -39,6 +41,8 @@ class QueryRanges:
         self._start_keys = [key for key, _ in units]
         self._offsets = list(itertools.accumulate((max(size, 1) for _, size in units), initial=0))
         self._is_prefix_requested = is_prefix_requested
+        is_cut = prefix_share * _LAST_QUERY_FACTOR < 1
+        self._prefix_bytes = prefix_share * self._offsets[-1] if is_cut else math.inf
 
     @property
     def is_divided(self) -> bool:
@@ -54,18 +58,20 @@ class QueryRanges:
             while start < key_range.end:
                 done_bytes = self._offsets[index := bisect.bisect_left(self._start_keys, start)]
                 query_bytes = self._query_seconds * done_bytes / max(time.monotonic() - started_at, 1e-6)
-                if (
-                    index
-                    and total_bytes - done_bytes > _MIN_REMAINDER_SHARE * query_bytes
-                    and self._is_prefix_requested()
-                ):
+                has_remainder = total_bytes - done_bytes > _MIN_REMAINDER_SHARE * query_bytes
+                if index and (self._is_prefix_complete(index) or (has_remainder and self._is_prefix_requested())):
                     self.remainder = Remainder(KeyRange(start, self._key_ranges[-1].end), 1 - done_bytes / total_bytes)
                     return
                 # A sink buffers a row group before it compresses it, so the first queries look too fast.
                 query_bytes = min(query_bytes, max(done_bytes, thresholds.OUTPUT_ROW_GROUP_BYTES))
                 query_bytes = max(query_bytes, total_bytes / _MAX_QUERY_COUNT if index else 0)
+                query_bytes = min(query_bytes, max(self._prefix_bytes - done_bytes, 0))
                 end = min(self._find_end_key(index, query_bytes), key_range.end)
                 yield KeyRange(start, start := end)
+
+    def _is_prefix_complete(self, index: int) -> bool:
+        """Whether the start of the unit at index is nearer to the end of the planned prefix than its end is."""
+        return index < len(self._start_keys) and sum(self._offsets[index : index + 2]) / 2 > self._prefix_bytes
 
     def _find_end_key(self, index: int, query_bytes: float) -> int:
         """Returns the end of a query that takes the unit at index, and further ones up to query_bytes."""

@@ -27,7 +27,7 @@ from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.sparse_fetch import remove_unread_files
 from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
-from partita.execution.stage_query import StageQuery
+from partita.execution.stage_query import FALLBACK_FAILURE_COUNT, StageQuery
 from partita.execution.table.file_updates import update_table_files
 from partita.files.interface import FileReader
 from partita.files.parallel import run_parallel
@@ -112,6 +112,8 @@ def _run_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
 
 def _run_query_task(task: QueryTask, plan: Plan, context: TaskContext) -> TaskResult:
     context.memory_failure_count = task.memory_failure_count
+    is_first_fallback = task.memory_failure_count == FALLBACK_FAILURE_COUNT
+    context.has_small_duckdb_limit = is_first_fallback and plan.stages[task.stage_index].fallback_sql is not None
     check_suspect_file(task, plan, context)
     with open_pipeline(task, plan, context) as pipeline:
         task = pipeline.task = remove_unread_files(pipeline)

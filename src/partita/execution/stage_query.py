@@ -54,6 +54,8 @@ from partita.model.plan import (
 from partita.model.recursion import ITERATION_SEQUENCE
 from partita.model.task import Remainder
 
+FALLBACK_FAILURE_COUNT = 2
+"""The memory failures from which a task runs Stage.fallback_sql."""
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
 _ROW_NUMBER = "system.main.nextval('result_rows')"  # Above a join or a union, a window would buffer all rows.
 _RETRY_BATCH_DIVISOR = 16
@@ -110,7 +112,11 @@ class StageQuery:
         resumed_at = time.monotonic()
         repeated_bytes = 0 if self._is_bypass else self._count_repeated_bytes()  # A bypass has short queries anyway.
         key_ranges = QueryRanges(
-            self._divide_task(), self._list_units(), repeated_bytes, self._context.is_prefix_requested
+            self._divide_task(),
+            self._list_units(),
+            repeated_bytes,
+            self._context.is_prefix_requested,
+            self._task.prefix_share,
         )
         cache_limit_bytes = self._budget.prefetch_bytes if key_ranges.is_divided or self._is_bypass else 0
         broadcast_slices = {
@@ -182,7 +188,9 @@ class StageQuery:
             batches = self._run_query(self._stage.sql)
         range_bytes = sum(rows.size_bytes for rows in (slices or broadcast_slices).values())
         # No index tells a bucket's key sizes, the width of computed values, or the memory of a join.
-        if self._stage.divided_sql and self._context.memory_failure_count:
+        if self._stage.fallback_sql and self._context.memory_failure_count >= FALLBACK_FAILURE_COUNT:
+            batches = self._run_divided_sql(self._stage.fallback_sql)
+        elif self._stage.divided_sql and self._context.memory_failure_count:
             batches = self._run_divided_sql(self._stage.divided_sql)
         elif range_bytes > self._budget.max_range_bytes or self._has_failed_sort:
             batches = self._run_oversized_range(batches)

@@ -486,6 +486,8 @@ class Stage(Record, frozen=True):
     """What the ledger counts. The last ones are parallel to destinations."""
     retention: Retention | None = None
     divided_sql: DividedSql | None = None
+    fallback_sql: DividedSql | None = None
+    """Has references for all values of variable width, whatever their estimates. For repeated memory failures."""
     function_names: tuple[str, ...] = ()
     """The Python functions that the stage calls, in lower case."""
     statement_labels: tuple[str, ...] = ()

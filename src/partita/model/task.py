@@ -286,6 +286,8 @@ class QueryTask(Record, frozen=True, tag="query"):
     writes_run: bool = False
     """The task's exchange file becomes part of a retained run."""
     prefix_policy: PrefixPolicy = "never"
+    prefix_share: float = 1.0
+    """Without a request, the attempt commits a prefix of about this share of its input."""
 
     def unpack_splits(self) -> "QueryTask":
         """Spares each later use of file_splits the decoding."""

@@ -365,11 +365,17 @@ class StageBuilder:
             statement_labels=tuple(list_labels(_walk_own_operators(root))),
             function_names=_list_function_names(root, self.context),
         )
-        steps, select, is_sorted = plan_divided_steps(probed_root, orders, selects, self.context)
-        if steps:
+
+        def divide_sql(ignores_estimates: bool) -> DividedSql | None:
+            steps, select, is_sorted = plan_divided_steps(
+                probed_root, orders, selects, self.context, ignores_estimates=ignores_estimates
+            )
+            if not steps:
+                return None
             sql = _format_sorted_query(select, columns, () if is_sorted else orders)
-            divided_sql = DividedSql(steps, sql, _format_unsorted_query(select, columns, orders), not is_divided)
-            stage = msgspec.structs.replace(stage, divided_sql=divided_sql)
+            return DividedSql(steps, sql, _format_unsorted_query(select, columns, orders), not is_divided)
+
+        stage = msgspec.structs.replace(stage, divided_sql=divide_sql(False), fallback_sql=divide_sql(True))
         if row_limit is not None:
             return msgspec.structs.replace(stage, strategy=LimitedScan(row_limit))
         if unsorted_sql:

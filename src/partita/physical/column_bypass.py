@@ -72,7 +72,7 @@ def plan_column_bypass(
         select.format_query([(ROW_INDEX, ROW_INDEX_COLUMN), *computed]),
         tuple(Column(unquote_identifier(name), context.engine.format_type(value.type)) for value, name in computed),
     )
-    return replace(stage, strategy=ColumnBypass(query, names), divided_sql=None)
+    return replace(stage, strategy=ColumnBypass(query, names), divided_sql=None, fallback_sql=None)
 
 
 def _is_small_lookup(operator: Operator, inputs: Mapping[Operator, Select], context: PlanContext) -> bool:

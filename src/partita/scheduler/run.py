@@ -220,7 +220,7 @@ class JobRun:
                 if winner is not None and is_on_slow_worker(
                     running, winner, (size_bytes + 1) / (task.spec.size_bytes + 1), now
                 ):
-                    self._context.pool.workers[running.worker_id].record_slow_attempt(now)
+                    self._context.pool.workers[running.worker_id].record_slow_attempt(now, now - running.started_at)
                     task.task_set.statistics.duplicate_count = max(task.task_set.statistics.duplicate_count - 1, 0)
         if children and isinstance(record, TaskManifest):
             self.resizer.divide_remainder(children[-1])

@@ -7,15 +7,16 @@ import msgspec
 
 from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import Expiration
-from partita.storage import layout
+from partita.storage import job_index, layout
 from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
 from partita.storage.commit_tickets import remove_abandoned_ticket, revoke_tickets
 from partita.storage.committer import find_earlier_commit, record_earlier_commit
-from partita.storage.interface import Storage, list_if_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
+from partita.storage.job_index import IndexEntry
 from partita.storage.job_store import JobStore
 from partita.storage.records import skip_inaccessible_job
 from partita.storage.replaced_outputs import holds_backup, remove_replaced_output
-from partita.storage.reserve import NO_SPACE_ERRNOS
+from partita.storage.reserve import NO_SPACE_ERRNOS, ignore_full_storage
 from partita.storage.state.store import StateStore
 from partita.storage.submission import get_user_name, list_job_ids, list_open_job_ids
 
@@ -43,11 +44,12 @@ def collect_garbage(
     """
     report = CollectionReport([], [], [])
     open_job_ids = set(list_open_job_ids(storage))
-    for job_id in list_job_ids(storage):
+    for job_id, entries in sorted(_select_jobs(storage, open_job_ids, now - retention_seconds).items()):
         try:
             with skip_inaccessible_job(storage, job_id, report.problems):
                 if job_id in open_job_ids or not _is_collected(storage, job_id):
                     _collect_job(JobStore(storage, job_id), now, retention_seconds, force, report)
+                _update_entries(storage, job_id, entries, now)
         except (CorruptRecordError, FormatVersionError, JobNotFoundError) as error:
             report.problems.append(f"job {job_id} was skipped: {error}")
         except PermissionError as error:
@@ -65,14 +67,54 @@ def collect_garbage(
     return report
 
 
+def _select_jobs(storage: Storage, open_job_ids: set[str], max_submitted_at: float) -> dict[str, list[IndexEntry]]:
+    """Returns the jobs that may need work, with their queued entries. A job ends after its submission."""
+    entries_by_job: dict[str, list[IndexEntry]] = {job_id: [] for job_id in open_job_ids}
+    try:
+        with translate_storage_errors():
+            if not job_index.is_index_complete(storage):
+                job_index.update_index(storage, list_job_ids(storage))
+            entries = job_index.list_queued_entries(storage)
+            if unindexed_ids := open_job_ids - {
+                entry.job_id for entry in entries
+            }:  # Of a client of an earlier release.
+                job_index.add_entries(storage, job_index.read_entries(storage, unindexed_ids))
+    except StorageUnavailableError:  # As on full storage. An outage fails the next listing too.
+        return {job_id: [] for job_id in list_job_ids(storage)}
+    for entry in entries:
+        if entry.kind == "overwrite" or entry.submitted_at <= max_submitted_at:
+            entries_by_job.setdefault(entry.job_id, []).append(entry)
+    return entries_by_job
+
+
+def _update_entries(storage: Storage, job_id: str, entries: list[IndexEntry], now: float) -> None:
+    """A recent entry stays queued: its submission may be in progress, or an old driver may still write a log."""
+    if not entries or is_present(storage, layout.get_job_directory(job_id)):
+        return
+    with suppress(PermissionError), ignore_full_storage():
+        for entry in entries:
+            if entry.submitted_at + _ABANDONED_AFTER_SECONDS <= now and _is_collected(storage, job_id):
+                job_index.dequeue_entry(storage, entry)
+            elif entry.kind == "overwrite" and _has_released_backups(JobStore(storage, job_id)):
+                job_index.postpone_entry(storage, entry)
+
+
+def _has_released_backups(store: JobStore) -> bool:
+    return store.read_history().is_final and not any(
+        _holds_replaced_files(store.storage, store.record_directory, name)
+        for name in list_if_present(store.storage, store.record_directory)
+    )
+
+
 def _is_collected(storage: Storage, job_id: str) -> bool:
     """Whether an earlier collection has left only the permanent records of a job that has no job directory."""
     directory = layout.get_record_directory(job_id)
     names = list_if_present(storage, directory)
-    return not any(
-        _is_job_detail(name) or name == layout.GUARD_DIRECTORY or holds_backup(storage, f"{directory}/{name}")
-        for name in names
-    )
+    return not any(_is_job_detail(name) or _holds_replaced_files(storage, directory, name) for name in names)
+
+
+def _holds_replaced_files(storage: Storage, record_directory: str, name: str) -> bool:
+    return name == layout.GUARD_DIRECTORY or holds_backup(storage, f"{record_directory}/{name}")
 
 
 def _is_job_detail(name: str) -> bool:

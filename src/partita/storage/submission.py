@@ -7,8 +7,9 @@ import pwd
 import re
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from operator import attrgetter
 
 import msgspec
@@ -32,7 +33,8 @@ from partita.storage.commit_tickets import (
 )
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.function_files import store_function_files
-from partita.storage.interface import Storage, list_if_present, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
+from partita.storage.job_index import add_entries, build_entry
 from partita.storage.job_store import JobStore
 from partita.storage.listings import encode_listings
 from partita.storage.records import encode_record
@@ -141,8 +143,12 @@ def list_job_ids(storage: Storage) -> list[str]:
 @translate_storage_errors()
 def list_open_job_ids(storage: Storage) -> list[str]:
     """The jobs that still have a job directory: running, publishing, failed, or final but not cleaned up."""
-    names = set(list_if_present(storage, ""))
-    return [job_id for job_id in list_job_ids(storage) if layout.get_job_directory(job_id) in names]
+    prefix = layout.JOB_DIRECTORY_PREFIX
+    names = sorted(name.removeprefix(prefix) for name in list_if_present(storage, "") if name.startswith(prefix))
+    job_ids = list(filter(layout.is_valid_job_id, names))
+    paths = list(map(layout.get_record_directory, job_ids))
+    are_submitted = storage.run_parallel(partial(is_present, storage), paths, is_latency_bound=True)
+    return list(itertools.compress(job_ids, are_submitted))
 
 
 def _create_job(
@@ -167,7 +173,10 @@ def _create_job(
         store_function_files(storage, store.job_directory, functions)
         storage.sync_directory("")
 
-    storage.run_parallel(operator.call, [write_records, create_job_directory], min_items_per_thread=1)
+    steps: list[Callable[[], None]] = [write_records, create_job_directory]
+    if layout.LOCAL_STORAGE_PREFIX not in storage.resolve_path(""):  # A local run keeps no finished jobs.
+        steps.append(partial(add_entries, storage, [build_entry(spec)]))
+    storage.run_parallel(operator.call, steps, min_items_per_thread=1)
     create_ticket(storage, spec.ticket_path)
     reach_crash_point(CrashPoint.SUBMIT_BEFORE_RENAME)
     try:

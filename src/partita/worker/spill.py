@@ -15,7 +15,8 @@ _CACHE_DISK_SHARE = 0.5
 """Of the space that nothing else uses, so the cache shrinks as spill files grow."""
 _PREFIX = "partita-spill-"
 _MIN_ABANDONED_SECONDS = 60
-"""Protects a directory that another worker has created but not yet locked."""
+"""Protects a directory without _LOCK_MARKER_NAME, which another worker may have created but not locked."""
+_LOCK_MARKER_NAME = "was-locked"
 
 
 @contextlib.contextmanager
@@ -24,12 +25,14 @@ def create_spill_root(parent: Path) -> Iterator[Path]:
     for path in parent.glob(f"{_PREFIX}*"):
         # The directory is locked by a running worker, belongs to another user or has just been removed.
         with contextlib.suppress(OSError), _lock_directory(path):
-            if time.time() - path.stat().st_mtime > _MIN_ABANDONED_SECONDS:
+            if (path / _LOCK_MARKER_NAME).exists() or time.time() - path.stat().st_mtime > _MIN_ABANDONED_SECONDS:
                 shutil.rmtree(path)
     with (
         tempfile.TemporaryDirectory(prefix=_PREFIX, dir=parent, ignore_cleanup_errors=True) as name,
         _lock_directory(Path(name), wait=True),
     ):
+        with contextlib.suppress(OSError):  # The disk may be full.
+            Path(name, _LOCK_MARKER_NAME).touch()
         yield Path(name)
 
 

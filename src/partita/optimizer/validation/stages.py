@@ -66,7 +66,7 @@ def _list_stage_queries(plan: Plan, stage: Stage) -> Iterator[_Query]:
     unsorted_outputs = [Column("", "BLOB"), *(Column("", column.type) for column in outputs)]
     if isinstance(stage.strategy, ExternalSort):
         yield stage.strategy.unsorted_sql, inputs, unsorted_outputs
-    if divided := stage.divided_sql:
+    for divided in filter(None, [stage.divided_sql, stage.fallback_sql]):
         relations = dict(inputs)
         for step in divided.steps:
             yield from ((item.sql, relations, item.columns) for item in step.inputs)

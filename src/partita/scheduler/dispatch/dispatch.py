@@ -14,7 +14,7 @@ from partita.scheduler.dispatch.borrowing import SlotLender
 from partita.scheduler.dispatch.group_slots import has_room, release_idle_slots, shrink_groups
 from partita.scheduler.dispatch.preemption import preempt_attempts
 from partita.scheduler.dispatch.prefetching import Prefetcher
-from partita.scheduler.dispatch.queueing import QueuePolicy
+from partita.scheduler.dispatch.queueing import MIN_SUSPECT_LOSS_COUNT, QueuePolicy
 from partita.scheduler.dispatch.queues import QueuedAttempt, WorkerQueue
 from partita.scheduler.dispatch.shared_state import request_selections
 from partita.scheduler.dispatch.shares import JobShares
@@ -70,6 +70,8 @@ class Dispatcher:
         groups = []
         period = _compute_period(runs)
         inspected_runs = runs[self._timer_count % period :: period]
+        if self._timer_count % period == 0:
+            self._lender.find_waiting_runs(runs, self._shares)
         for run in inspected_runs:
             tasks = run.sample_running_tasks(math.ceil(_MAX_INSPECTED_TASK_COUNT / len(inspected_runs)))
             run.resizer.inspect_running_tasks(tasks)
@@ -286,6 +288,8 @@ class Dispatcher:
         worker.start_order_count += 1
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now, order_number=worker.start_order_count)
         pool = self._context.pool
+        if len(task.worker_losses) >= MIN_SUSPECT_LOSS_COUNT:
+            worker.suspect_attempt_id = attempt_id
         if queue is None:
             pool.add_attempt(worker, running)
             pool.job_queues[attempt.job_id].add_slot(worker.worker_id)

@@ -11,6 +11,8 @@ from partita.scheduler.dispatch.workers import Worker
 from partita.scheduler.graph.task_set import TaskState
 from partita.scheduler.run import JobRun
 
+MIN_SUSPECT_LOSS_COUNT = 2
+"""A queued task can start, and kill its worker, before the driver knows. A task with this many losses avoids queues."""
 _LARGE_JOB_QUEUE_DEPTH = 2
 """Assignments per slot, instead of one. They must last until a new driver has loaded the job."""
 _SHARE_TOLERANCE_DIVISOR = 8
@@ -94,6 +96,7 @@ class QueuePolicy:
             task_set.has_current_inputs
             and not task_set.requirements.resources  # The slot that starts it might have held none.
             and task.slot_count == task_set.slot_count == 1
+            and task.queue_loss_count < MIN_SUSPECT_LOSS_COUNT
             and not (
                 task.attempt_count or task.spec.group or task.needs_largest_worker or self._sharing.prefers_worker(task)
             )
@@ -119,6 +122,8 @@ class QueuePolicy:
             return False
         is_suspect = worker.consecutive_failure_count or worker.slow_until > self._context.now
         if worker.free_slot_count < 0 and worker.has_group:  # The group grows into the slots that attempts free.
+            return False
+        if worker.suspect_attempt_id in worker.attempts:
             return False
         return worker.has_queue and worker.state == "active" and not is_suspect
 

@@ -28,6 +28,8 @@ _SLOW_WORKER_FACTOR = 4.0
 """A duplicate on an idle machine can be three times as fast as an attempt on a healthy, busy one."""
 _NO_PROGRESS_SECONDS = 60.0
 """Without a finished task to compare with, an attempt is duplicated once its progress stands still for this long."""
+_SLOW_SNAPSHOT_SECONDS = 2.0
+"""The same for a snapshot, which precedes all other work, on a worker that has committed nothing, unlike others."""
 
 
 class Straggler(NamedTuple):
@@ -55,7 +57,10 @@ def find_stragglers(
         if not attempts:
             stragglers.append(Straggler(task, task.attempts, is_urgent=True, is_certain=True))
         elif not task_set.statistics.timings:
-            if has_single_attempt and now - attempts[0].progressed_at >= _NO_PROGRESS_SECONDS:
+            is_unproven = pool.commit_count and not pool.workers[attempts[0].worker_id].committed_attempt_count
+            is_suspect = is_unproven and task_set.kind == "snapshot" and not attempts[0].is_reported
+            timeout_seconds = _SLOW_SNAPSHOT_SECONDS if is_suspect else _NO_PROGRESS_SECONDS
+            if has_single_attempt and now - attempts[0].progressed_at >= timeout_seconds:
                 stragglers.append(Straggler(task, task.attempts, is_urgent=False, is_certain=False))
         elif (seconds := now - attempts[-1].started_at) >= config.min_speculation_seconds:
             if task_set not in rates:

@@ -4,7 +4,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, islice
 from typing import Literal
 
 from msgspec.structs import replace
@@ -61,6 +61,8 @@ class Worker:
     slow_until: float = 0.0
     """The worker lost to a speculative attempt, so others are preferred until then."""
     slow_seconds: float = 0.0
+    suspect_attempt_id: str = ""
+    """The latest attempt of a task that has lost workers repeatedly. No queued assignment may start beside it."""
     consecutive_failure_count: int = 0
     committed_attempt_count: int = 0
     failed_attempt_count: int = 0
@@ -95,14 +97,17 @@ class Worker:
         counts = ((units.get(name, 0) - is_free * self.busy_resources[name]) // count for name, count in resources)
         return min(counts, default=math.inf)
 
-    def record_slow_attempt(self, now: float) -> None:
-        """One pause delays all running attempts, so the worker is avoided for long only if it is slow again later."""
+    def record_slow_attempt(self, now: float, attempt_seconds: float = 0.0) -> None:
+        """One pause delays all running attempts, so the worker is avoided for long only if it is slow again later.
+
+        It is avoided for at least attempt_seconds, because another trial can delay a stage by as much.
+        """
         if self.is_unresponsive:
             return
         if now >= self.slow_until:
             is_repeated = now - self.slow_until < _MAX_SLOW_SECONDS
             self.slow_seconds = min(max(is_repeated * 4 * self.slow_seconds, _MIN_SLOW_SECONDS), _MAX_SLOW_SECONDS)
-        self.slow_until = now + self.slow_seconds
+        self.slow_until = max(self.slow_until, now + max(self.slow_seconds, attempt_seconds))
 
     def record_heartbeat(self, sent_at: float, now: float) -> None:
         self.clock_offset = min(now - sent_at, self.clock_offset + _CLOCK_DRIFT_SECONDS)
@@ -255,7 +260,7 @@ class WorkerPool(WorkerGroup):
         self._config = config
         self._groups: dict[Requirements, WorkerGroup] = {}
         self._distinct_groups: list[WorkerGroup] = []
-        self._commit_count = 0
+        self.commit_count = 0
         self._inactive_since: float | None = None
 
     def get_group(self, task_set: TaskSet) -> WorkerGroup:
@@ -303,6 +308,9 @@ class WorkerPool(WorkerGroup):
     def remove_worker(self, worker: Worker) -> None:
         self.confirmed_worker_ids.discard(worker.worker_id)
         for queues, queue in self.list_queues(worker):
+            for queued in islice(queue.attempts.values(), queue.slot_count):  # These may have started unreported.
+                if queued.task is not None:
+                    queued.task.queue_loss_count += 1
             queues.remove_queue(queue)
         for running in worker.attempts.values():
             self._forget_attempt(running)
@@ -372,7 +380,7 @@ class WorkerPool(WorkerGroup):
             del self.lost_workers[next(iter(self.lost_workers))]
 
     def record_success(self, worker: Worker) -> None:
-        self._commit_count += 1
+        self.commit_count += 1
         worker.committed_attempt_count += 1
         worker.consecutive_failure_count = 0
         worker.quarantine_seconds = 0.0
@@ -385,12 +393,12 @@ class WorkerPool(WorkerGroup):
         if worker.state != "active" or len(self.active_workers) == 1:
             return
         # If nobody has committed since its last quarantine, the cause is probably shared, and may end at any moment.
-        if self._commit_count > worker.cluster_commit_count_at_quarantine:
+        if self.commit_count > worker.cluster_commit_count_at_quarantine:
             worker.quarantine_seconds *= 2
         worker.quarantine_seconds = min(
             max(worker.quarantine_seconds, self._config.min_quarantine_seconds), self._config.max_quarantine_seconds
         )
-        worker.cluster_commit_count_at_quarantine = self._commit_count
+        worker.cluster_commit_count_at_quarantine = self.commit_count
         worker.quarantined_until = now + worker.quarantine_seconds
         worker.quarantine_reason = f"{worker.consecutive_failure_count} attempts failed in a row: {reason}"
         self.update_worker(worker)

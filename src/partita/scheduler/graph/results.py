@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from partita.model.job import TaskManifest
 from partita.model.ledger import RowSetChecksum, StepStatus
 from partita.model.listing import PackedListing
-from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, KeyRange, StageInput
+from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, KeyRange, StageInput
 from partita.model.status import HotKey, LedgerEntry
 from partita.model.task import ExchangeFile, OutputFile, PendingCheck, SnapshotTask
 from partita.scheduler.graph.indexes import ExchangeIndex, SourceIndex
@@ -70,6 +70,14 @@ class ResolvedInput:
     row_count: int
     fingerprint: int | None = None
     """Of the rows that the exchange's producers computed."""
+
+    @property
+    def is_sparse_fetch(self) -> bool:
+        """Whether the input is a fetch that reads no rows from most row groups."""
+        item = self.declaration
+        return isinstance(item, FetchInput) and (
+            item.is_sparse or 2 * self.row_count < self.source_index.row_group_count
+        )
 
 
 @dataclass(frozen=True, eq=False)

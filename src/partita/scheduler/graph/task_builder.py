@@ -75,6 +75,7 @@ def build_task(task: TaskState, plan: Plan, config: SchedulerConfig) -> Task:
         row_counts,
         task.task_set.writes_run,
         choose_prefix_policy(task, config),
+        _compute_prefix_share(task),
     )
 
 
@@ -106,6 +107,12 @@ def choose_prefix_policy(task: TaskState, config: SchedulerConfig) -> PrefixPoli
         return "always" if seconds >= config.min_prefix_task_seconds else "never"
     seconds = max([statistics.longest_attempt_seconds, *(loss.seconds for loss in task.worker_losses)])
     return "always" if seconds >= config.min_prefix_task_seconds else "if_cheap"
+
+
+def _compute_prefix_share(task: TaskState) -> float:
+    """A request by time comes a query too late, because a sink buffers a row group before it compresses it."""
+    seconds = task.task_set.statistics.estimate_seconds(task.spec.size_bytes)
+    return min(task.task_set.checkpoint_seconds / seconds, 1.0) if seconds else 1.0
 
 
 def _list_covered_ranges(files: Iterable[ExchangeFile], key_range: KeyRange) -> list[KeyRange]:

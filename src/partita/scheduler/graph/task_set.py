@@ -103,6 +103,8 @@ class TaskState:
     input_failure_count: int = 0
     storage_failure_count: int = 0
     worker_losses: tuple[WorkerLoss, ...] = ()
+    queue_loss_count: int = 0
+    """The workers that were lost while the task was next in their queues."""
     recomputation_count: int = 0
     failed_worker_ids: tuple[str, ...] = ()
     memory_failure_count: int = 0
@@ -272,6 +274,8 @@ class TaskSet:
     """The slots that each attempt gets at least."""
     max_task_bytes: float = math.inf
     """A larger task would take too long at the measured rate."""
+    checkpoint_seconds: float = math.inf
+    """While workers are lost often, a new attempt commits the prefix that takes this long at the measured rate."""
     buckets: BucketSummary | None = None
     statistics: SetStatistics = field(default_factory=SetStatistics)
 

@@ -33,6 +33,7 @@ def request_prefixes_before_loss(tasks: Iterable[TaskState], lifetime: float, co
     """
     interval = math.sqrt(2 * _PREFIX_COST_SECONDS * lifetime)
     for task in tasks:
+        task.task_set.checkpoint_seconds = interval
         max_seconds = min(interval, task.worker_losses[-1].seconds / 2) if task.worker_losses else interval
         for running in task.attempts:
             # An attempt first completes its current query.
@@ -51,10 +52,10 @@ def request_prefixes_of_tail(tasks: Iterable[TaskState], context: SchedulerConte
         if context.pool.get_group(task_set).count_free_slots() < unfinished_count:
             continue
         # Of several attempts, the fastest decides. A slow one's prefix would discard the work of its duplicate.
-        running = min(task.attempts, key=lambda item: _project_end(item, task, now))
+        running = min(task.attempts, key=lambda item: project_end(item, task, now))
         if context.pool.workers[running.worker_id].measure_lag(now):
             continue  # It may have ended, and further tasks would delay a driver that is behind.
-        end, expected_seconds = _project_end(running, task, now), _estimate_seconds(task)
+        end, expected_seconds = project_end(running, task, now), _estimate_seconds(task)
         is_straggler = task.attempt_count > 1 or end - running.started_at > _STRAGGLER_FACTOR * expected_seconds
         share = _MIN_STRAGGLER_TAIL_SHARE if is_straggler else _MIN_ORDINARY_TAIL_SHARE
         min_seconds = max(_MIN_TAIL_SECONDS, share * (now - (task_set.statistics.started_at or now)))
@@ -62,7 +63,7 @@ def request_prefixes_of_tail(tasks: Iterable[TaskState], context: SchedulerConte
             request_prefix(running, context)
 
 
-def _project_end(running: RunningAttempt, task: TaskState, now: float) -> float:
+def project_end(running: RunningAttempt, task: TaskState, now: float) -> float:
     has_rate = running.progress and running.reported_at - running.started_at >= _MIN_TAIL_SECONDS
     return running.started_at + (project_duration(running, now) if has_rate else _estimate_seconds(task))
 

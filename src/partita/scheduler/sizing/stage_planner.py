@@ -88,7 +88,7 @@ class StagePlanner:
                 slot_count, max_bytes = self.capacity.group_slot_count, self._compute_max_task_bytes(task_set, profile)
                 return grouping.build_scan_groups(profile, group_count, slot_count, max_bytes, self.config)
             cuts = sizing.cut_by_sizes(profile, sizes)
-        if isinstance(fetch := scanned_input.declaration, FetchInput) and fetch.is_sparse:
+        if scanned_input.is_sparse_fetch:
             cuts = np.concatenate((cuts, scanned_input.source_index.first_keys[::_MAX_SPARSE_FILE_COUNT]))
         return sizing.build_task_specs(profile, cuts)
 

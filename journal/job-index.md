@@ -1,0 +1,20 @@
+# The job index
+
+## Problem
+
+`status` read the specification of every job with a chosen id, and `gc` listed the records of every job, or read them within the retention period.
+The driver's discovery listed all of `jobs/` every few seconds. Nightly jobs have chosen ids, and records are never removed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Sort generated ids by name | The earlier design. It does nothing for chosen ids, and still lists all names. |
+| A summary file that `gc` writes | Not built: it hides a job that reuses the id of removed records, and `status` stays slow until `gc` runs. |
+| Move old records elsewhere | Not built: the rename into `jobs/` is what takes an id. |
+| An entry from the job's cleanup | Not built: a full file system or a job directory that was removed by hand would leave a job without one. |
+| **An entry from the submission** | Chosen. It is durable before the job exists, and is written beside the records, in a third thread. |
+
+An entry only selects a job to read, so a stale one costs a lookup. `status` lists days from the newest until it has 20 jobs. `gc` lists a queue, whose names
+state when a job can first be due. It visits an overwrite until the replaced output is gone, and any other job once, after the retention period.
+Open jobs come from the listing of the storage directory. Jobs of earlier releases are indexed by the next driver or `gc`; until then both commands read every job.
