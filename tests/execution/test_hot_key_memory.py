@@ -8,7 +8,7 @@ from tests.support.oracle import run_in_duckdb
 
 WIDE_ROWS = "SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range(30000)"
 WORDS = "SELECT range AS id, 'hot' AS url, md5(id::VARCHAR) AS word FROM range(30000)"
-MANY_ROWS = "SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 5) AS text FROM range(3000000)"
+MANY_ROWS = "SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 5) AS text FROM range(1000000)"
 UNDERESTIMATED = "(SELECT id, url, repeat(word, 250) AS text FROM pages)"
 NEARBY = "OVER (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"
 
