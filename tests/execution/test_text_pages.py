@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+from contextlib import nullcontext
 from dataclasses import replace
 
 import duckdb
@@ -115,9 +116,24 @@ def test_character_that_spans_two_values_is_invalid(unused_bytes):
         validate_string_views(build_views(content, np.array([0, 22]), np.array([21, 21])))
 
 
-@pytest.mark.parametrize("min_non_ascii_share", [0, 2])
-def test_utf8_validation_agrees_with_python(monkeypatch, min_non_ascii_share):
+@pytest.mark.parametrize("block_bytes", [200, 1 << 20])
+def test_utf8_validation_without_ascii_segments_agrees_with_python(monkeypatch, block_bytes):
+    monkeypatch.setattr(utf8, "_MIN_NON_ASCII_SHARE", 0)
+    monkeypatch.setattr(utf8, "_MIN_DENSE_SHARE", 2)
+    monkeypatch.setattr(utf8, "_BLOCK_BYTES", block_bytes)
+    character = "😀".encode()
+    for offset, cut, gap_bytes, tail_bytes in itertools.product(
+        [*range(58, 66), *range(188, 204)], range(5), [0, 1, 63, 64, 128, 200], [0, 70]
+    ):
+        content = b"a" * offset + character[:cut] + b"a" * gap_bytes + character[cut:] + b"a" * tail_bytes
+        with nullcontext() if cut in (0, 4) or not gap_bytes else pytest.raises(pa.ArrowInvalid):
+            utf8.validate_utf8(np.frombuffer(content, np.uint8))
+
+
+@pytest.mark.parametrize(("min_non_ascii_share", "min_dense_share"), [(0, 0), (0, 2), (2, 2)])
+def test_utf8_validation_agrees_with_python(monkeypatch, min_non_ascii_share, min_dense_share):
     monkeypatch.setattr(utf8, "_MIN_NON_ASCII_SHARE", min_non_ascii_share)
+    monkeypatch.setattr(utf8, "_MIN_DENSE_SHARE", min_dense_share)
     monkeypatch.setattr(utf8, "_BLOCK_BYTES", 5)
     leading_bytes = [0x7F, 0x80, 0xC0, 0xC1, 0xC2, 0xDF, 0xE0, 0xE1, 0xED, 0xEF, 0xF0, 0xF1, 0xF4, 0xF5, 0xFF]
     second_bytes = [0x41, 0x80, 0x8F, 0x90, 0x9F, 0xA0, 0xBF, 0xC2]

@@ -90,10 +90,10 @@ class PageHeader(NamedTuple):
         return self.details[V2_DEFINITION_BYTES] + self.details[V2_REPETITION_BYTES]
 
 
-def read_page_header(read_range: RangeReader, offset: int, chunk_end: int) -> PageHeader:
+def read_page_header(read_range: RangeReader, offset: int, chunk_end: int, min_read_bytes: int = 0) -> PageHeader:
     """Raises ValueError if no header starts at offset."""
     content = b""
-    for byte_count in _READ_SIZES:
+    for byte_count in (size for size in _READ_SIZES if size >= min_read_bytes):
         end = offset + byte_count + -(offset + byte_count) % PAGE_BYTES
         content += read_range(min(offset + len(content), chunk_end), min(end, chunk_end)).to_pybytes()
         try:

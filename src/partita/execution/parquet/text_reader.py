@@ -28,6 +28,8 @@ from partita.model import thresholds
 ENCODINGS = frozenset({"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"})
 _MEMORY_PER_SNAPPY_PAGE_BYTE = 6
 """SnappyReader is far slower than a library, so it reads only the pages that would endanger the memory limit."""
+_HEADER_READ_BYTES = 12 << 10
+"""PyArrow stores the least and the greatest value in a page header, each of up to 4 KiB."""
 _Values = tuple[pa.Array, np.ndarray]
 """Views, and their gather_ends."""
 _DictionaryReader = Callable[[np.ndarray], Iterator[_Values]]
@@ -44,7 +46,7 @@ def decode_text_chunk(
     offset, row_count, codec = chunk.start, chunk.row_count, pages.CODECS[chunk.codec]
     open_values = partial(_open_values, read_range, context.memory_limit_bytes)
     while row_count:
-        header = pages.read_page_header(read_range, offset, chunk.end)
+        header = pages.read_page_header(read_range, offset, chunk.end, _HEADER_READ_BYTES)
         offset = header.body.stop
         if header.type == pages.DICTIONARY_PAGE:
             stream = open_values(header.body, codec, header.uncompressed_bytes)
