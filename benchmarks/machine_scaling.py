@@ -60,6 +60,7 @@ COPY_THREAD_COUNT = 2 * CORE_COUNT
 OUTPUT_SHARE = 0.625
 """The job's output bytes per input byte."""
 MAX_DIGEST_NODE_COUNT = 32
+MAX_LISTING_NODE_COUNT = 24
 EXECUTOR_START_SECONDS = 2
 REPORT_FIELDS = ("state", "error", "table", "cpu_seconds")
 """Printed beside the report's integers."""
@@ -137,7 +138,7 @@ class Run:
         self.gather_values()
         paths = [path for directory in directories for path in self._select_own_paths(directory)]
         if not self.is_storage_shared:
-            paths += self._select_own_paths(self.directory / "storage", "**/*")
+            paths += self._select_own_paths(self.directory / "storage", "**/*", MAX_LISTING_NODE_COUNT)
         with ThreadPoolExecutor(COPY_THREAD_COUNT) as pool:
             for path in paths:
                 pool.submit(os.truncate, path, 0)  # MooseFS frees an unlinked file only after minutes.
@@ -247,8 +248,11 @@ class Run:
                 service.send_signal("chunkserver0", signal.SIGCONT)
                 time.sleep(0.02)
 
-    def _select_own_paths(self, directory: Path, pattern: str = "*.parquet") -> list[Path]:
-        return sorted(directory.glob(pattern))[self.args.index :: self.args.compute_nodes] if self.is_compute else []
+    def _select_own_paths(
+        self, directory: Path, pattern: str = "*.parquet", max_node_count: int = 1 << 30
+    ) -> list[Path]:
+        index, node_count = self.args.index, min(self.args.compute_nodes, max_node_count)
+        return sorted(directory.glob(pattern))[index::node_count] if self.is_compute and index < node_count else []
 
     def _start_copy(self, _: ExitStack) -> Callable[[], dict[str, Any]]:
         paths = self._list_own_pages()

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from operator import attrgetter
 from typing import Any
@@ -14,6 +14,7 @@ from partita.scheduler.graph.layout import parse_set_name
 from partita.worker.group_attempt import parse_group_id
 
 _STEP_SECONDS = 0.01
+_PEAK_SECONDS = 5
 _CLIENT_PHASES = {
     "imports": ("importlib",),
     "listing": ("partita.sources", "partita.files", "partita.formats"),
@@ -47,7 +48,8 @@ class Timeline:
     def __init__(self, result: dict[str, Any], traces: list[dict[str, Any]]) -> None:
         origin = result["started_at"]
         client = next(trace for trace in traces if trace["role"] == "client")
-        self.slot_count = sum(trace["slot_count"] for trace in traces if trace["role"] == "compute")
+        slot_counts = [trace["slot_count"] for trace in traces if trace["role"] == "compute"]
+        self.slot_count, self._machine_slot_count = sum(slot_counts), max(slot_counts)
         self.attempts = [
             Attempt(machine=trace["index"], **item | {"start": item["start"] - origin, "end": item["end"] - origin})
             for trace in traces
@@ -63,10 +65,14 @@ class Timeline:
         self._read_driver_records(client["driver"], origin)
         winner_ids = {item.id for item in self.attempts if item.has_won}
         self.stages: dict[str, list[Attempt]] = defaultdict(list)
+        """The winning attempts in the order of their starts. A group is one attempt here."""
+        attempts_by_id = defaultdict(list)
         for item in sorted(self.attempts, key=attrgetter("start")):
             item.has_won &= parse_group_id(item.id) in winner_ids
             if item.has_won:
-                self.stages[parse_set_name(item.task)].append(item)
+                attempts_by_id[parse_group_id(item.id)].append(item)
+        for attempt_id, items in attempts_by_id.items():
+            self.stages[parse_set_name(items[0].task)].append(self._merge_subtasks(attempt_id, items))
         self.times = np.arange(0, result["wall_seconds"], _STEP_SECONDS)
         self.slots_by_state = self._count_busy_slots()
         self.slots_by_state |= self._count_idle_slots()
@@ -85,6 +91,16 @@ class Timeline:
                 elif key in running_commands:
                     running_commands.pop(key)[2] = at - origin
 
+    def _merge_subtasks(self, attempt_id: str, items: list[Attempt]) -> Attempt:
+        """The CPU time becomes that of one slot."""
+        return replace(
+            items[0],
+            end=max(item.end for item in items),
+            states="".join(item.states for item in items),
+            cpu_seconds=sum(item.cpu_seconds for item in items) / self.dispatches[attempt_id][1],
+            bytes=max(item.bytes for item in items),
+        )
+
     def _count_intervals(self, intervals: Iterable[tuple[float, float, float]]) -> np.ndarray:
         """Returns, for each of self.times, the sum of the weights of the (start, end, weight) that contain it."""
         starts, ends, weights = np.reshape(list(intervals), (-1, 3)).T
@@ -94,9 +110,20 @@ class Timeline:
         return changes.cumsum()[:-1]
 
     def _count_busy_slots(self) -> dict[str, np.ndarray]:
+        """A slot starts its next attempt while the previous one commits, so each machine is scaled to its slots."""
+        attempts_by_machine = defaultdict(list)
+        for item in self.attempts:
+            attempts_by_machine[item.machine].append(item)
+        totals = np.zeros((len(_BUSY_STATES), len(self.times)))
+        for attempts in attempts_by_machine.values():
+            counts = self._count_attempts(attempts)
+            totals += counts / np.maximum(counts.sum(axis=0) / self._machine_slot_count, 1)
+        return dict(zip(_BUSY_STATES, totals, strict=True))
+
+    def _count_attempts(self, attempts: list[Attempt]) -> np.ndarray:
         """The runnable samples of an attempt count as computing up to its CPU time, and beyond that as run queue."""
         intervals = defaultdict(list)
-        for item in self.attempts:
+        for item in attempts:
             if not item.has_won:
                 intervals["lost attempt"].append((item.start, item.end, 1))
                 continue
@@ -108,7 +135,7 @@ class Timeline:
                 )
                 for name, weight in weights.items():
                     intervals[name].append((*period, weight))
-        return {name: self._count_intervals(intervals[name]) for name in _BUSY_STATES}
+        return np.array([self._count_intervals(intervals[name]) for name in _BUSY_STATES])
 
     def _count_idle_slots(self) -> dict[str, np.ndarray]:
         """An idle slot waits for the driver while no task runs, or a task of a begun stage has yet to start."""
@@ -163,7 +190,7 @@ def _format_phases(timeline: Timeline, wall_seconds: float) -> str:
         rows.append([name, *counts, items[0].start, *compute_finish_times(items)])
     for name, start, end in timeline.commands:
         if label := {"CommitJob": "Commit", "FinalizeJob": "Clean-up"}.get(name):
-            rows.append([label, "", 1, start, "", "", end])
+            rows.append([label, "", 1, start, "", "", "not seen" if np.isnan(end) else end])
     rows.append(["The client has exited", "", 1, "", "", "", wall_seconds])
     return format_table(("Phase", "Tasks", "Machines", "Start", "50%", "90%", "Last"), rows)
 
@@ -236,20 +263,30 @@ def _format_tails(timeline: Timeline) -> str:
     return format_table(("Machines", *header), rows)
 
 
+def _compute_transfer_seconds(copy: dict[str, Any]) -> float:
+    """The time that the copy's reads or writes would take at the rate of their best seconds, so without a tail."""
+    series = [copy["by_second"][f"compute_{direction}_gb"] for direction in ("received", "sent")]
+    return min(copy["wall_seconds"], max(sum(rates) / np.mean(sorted(rates)[-_PEAK_SECONDS:]) for rates in series))
+
+
 def format_tables(result: dict[str, Any], traces: list[dict[str, Any]], results: list[dict[str, Any]]) -> str:
-    """The limit is the larger of the fastest plain copy and the codec floor among results."""
+    """The limit is the larger of the codec floor and the plain copy's transfer time, both taken from results."""
     timeline, wall_seconds = Timeline(result, traces), result["wall_seconds"]
     copy_seconds, floor_seconds = (
         min((item["wall_seconds"] for item in results if item["run"].startswith(name)), default=0)
         for name in ("copy", "floor")
     )
     failures = Counter(kind for _, kind in timeline.reports.values() if kind)
-    limit_ratio = wall_seconds / max(copy_seconds, floor_seconds, 1e-9)
+    outcome = ("exact" if result["is_exact"] else "WRONG") if result["state"] == "committed" else "NOT COMMITTED"
+    copies = [item for item in results if item["run"].startswith("copy")]
+    transfer_seconds = min(map(_compute_transfer_seconds, copies), default=0)
+    limit_ratio = wall_seconds / max(transfer_seconds, floor_seconds, 1e-9)
     input_gb, output_gb = result["input_bytes"] / 1e9, result["output_bytes"] / 1e9
     summary = (
         f"### {result['run']}\n\n{wall_seconds:.1f} s, {limit_ratio:.1f} times "
-        f"the limit (plain copy {copy_seconds:.1f} s, codec floor {floor_seconds:.1f} s). The output is "
-        f"{'exact' if result['is_exact'] else 'WRONG'}. {timeline.slot_count} slots read {input_gb:.1f} "
+        f"the limit (a plain copy took {copy_seconds:.1f} s, or {transfer_seconds:.1f} s at its peak rate; the codec "
+        f"floor is {floor_seconds:.1f} s). The output is "
+        f"{outcome}. {timeline.slot_count} slots read {input_gb:.1f} "
         f"GB and wrote {output_gb:.1f} GB, with {result['files_opened']} opens and "
         f"{result['speculative_attempt_count']} duplicate attempts. Ended early: {dict(failures) or 'none'}.\n"
     )

@@ -36,7 +36,9 @@ def _time_storage_calls(histograms):
     def is_remote(target, options):
         if isinstance(target, int):
             return target in descriptors
-        return str(target).startswith(mount_point) or options.get("dir_fd", options.get("src_dir_fd")) in descriptors
+        if os.path.isabs(target):
+            return os.fsdecode(target).startswith(mount_point)
+        return options.get("dir_fd", options.get("src_dir_fd")) in descriptors
 
     def wrap_call(function, kind):
         @functools.wraps(function)

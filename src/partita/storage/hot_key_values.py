@@ -27,18 +27,24 @@ def create_value_file(store: JobStore, shared_group_id: int | None) -> None:
 
 
 def append_hot_key_values(store: JobStore, stage_name: str, values: Mapping[int, str]) -> None:
-    """values is by routing key. A marker in the job directory keeps later tasks from appending the same value."""
+    """values is by routing key. Only the task that creates a value's marker in the job directory appends it.
+
+    A stage's first tasks finish together, and the appends to one file are serial (journal/time-breakdown.md).
+    """
     for routing_key, value in values.items():
         marker_name = f"{stage_name}-{routing_key:08x}{layout.HOT_KEY_MARKER_SUFFIX}"
         marker_path = Path(store.storage.resolve_path(store.job_directory), marker_name)
         with suppress(OSError):
             if marker_path.exists():
                 continue
-            with open(os.open(_get_path(store), os.O_WRONLY | os.O_APPEND | os.O_NOFOLLOW), "ab") as file:
-                if file.tell() > _MAX_FILE_BYTES:
-                    return
-                file.write(b"\n" + msgspec.json.encode((stage_name, routing_key, value)))
-            marker_path.touch()
+            marker_path.touch(exist_ok=False)
+            try:
+                with open(os.open(_get_path(store), os.O_WRONLY | os.O_APPEND | os.O_NOFOLLOW), "ab") as file:
+                    if file.tell() > _MAX_FILE_BYTES:
+                        return
+                    file.write(b"\n" + msgspec.json.encode((stage_name, routing_key, value)))
+            except OSError:
+                marker_path.unlink()
 
 
 def add_hot_key_values(store: JobStore, status: JobStatus) -> JobStatus:
