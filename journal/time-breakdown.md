@@ -10,14 +10,14 @@ Expected beforehand: the last stage runs near a plain copy, the key stages wait 
 ## Answer
 
 **They wait.** The job took 137.5 s, 6.8 times the limit and 1.5 times a plain copy. Up to the 90% point, slots computed 3% of the
-time, waited for storage 29%, and were idle 67%. A third of the job is the last stage waiting in fsync for the slowest chunkservers,
+time, waited for storage 29%, and were idle 67%. The last stage, which waits in fsync for the slowest chunkservers, is 39% of the job,
 and another 30% is the listing and the commit, on one machine. The scheduler is no limit.
 
 ## Method
 
 | | |
 |---|---|
-| Machines | Virtual: 400 workers of 4 cores, 60 chunkservers of 6, and a master and a driver of 8. Traffic passes through tunnels, with round trips of 3 ms or more. The hosts took 8 to 31% of the cores' time ("stolen"). |
+| Machines | Virtual: 400 workers of 4 cores, 60 chunkservers of 6, and a master and a driver of 8. Traffic passes through tunnels, with round trips of 3 ms or more. The hosts took 7 to 31% of the cores' time ("stolen"). |
 | Storage | MooseFS with two copies, default client caches, and cold page caches |
 | Input | `generate:3200:30000 --seed 4817`: 96 million pages of 176 GB, 5% with one URL. That is a thousandth of 200 TB, so fixed costs weigh far more. The generator writes 1,600 directories of two files, and 1,600 blocklist files. |
 | Job | `examples/clean.sql` at 2ac55e4e, traced. It writes 109 GB. One run of each kind. |
@@ -118,8 +118,8 @@ Why the last were last: their last tasks against those of the middle machines. N
 
 The options do not affect the submission or the commit, so those columns show the noise. **This does not decide between groups and levels.** The
 third run formed no level for the pages: `limit_retained_scan_count` left it 26 tasks on 1,600 slots, 98% of which idled for 45 s. My timeout then
-ended it during the commit, which I was slowing with `strace`, so it has no checked output. Without the defect in item 4 below,
-the default's key stages would be within 3 s of the second run's.
+ended it during the commit, which I was slowing with `strace`, so it has no checked output. The defect in item 4 below
+accounts for about 10 of the 13 s between the first two runs' key stages.
 
 Not run, because each run took three times as long as on the small cluster: a second default run, the refresh, and the loss of workers.
 
@@ -135,11 +135,11 @@ Not run, because each run took three times as long as on the small cluster: a se
 3. **The listing (15 to 37 s, with every slot idle).** The client lists each directory and reads its files' metadata twice. On one machine one such pass took 4.7 s for
    1,600 directories and 0.4 s for one. Input under 30 s old adds a sleep of 2 s.
 4. **Reporting a hot key's value (10 s of stage0's tail). Fixed.** Every task that finished before the first had left its marker appended the value to one file, and MooseFS
-   serializes those appends. 163 subtasks on 75 machines were blocked in such calls for 3 to 12 s. Now the creator of the marker appends. With 96 callers on 24 local mounts and 3 ms round trips,
+   serializes those appends. 163 subtasks on 75 machines were blocked in writes and metadata calls for 3 to 12 s, and a group's load writes no other shared file. Now the creator of the marker appends. With 96 callers on 24 local mounts and 3 ms round trips,
    the last returned after 1.96, 1.85 and 1.64 s before, and 0.07, 0.06 and 0.06 s after. A task that is killed between the two steps leaves the report without that value.
 5. **Opens (14 s in two merge stages, with 43 to 47% of the slots in metadata calls).** An open took 210 ms, against 37 ms in the second run, whose two merge stages took 9 s with a quarter of the machines.
    The master's process used half a core, but its host took 3 to 4 of its 8 cores just then. The price of an open should follow its measured time.
-6. **Five serial key stages that each leave 24 to 73% of the slots idle.** stage2 ran 120 tasks on 1,600 slots, and started only after the retained run was merged.
+6. **Five serial key stages that each leave a quarter or more of the slots idle.** stage2 ran 120 tasks on 1,600 slots, and started only after the retained run was merged.
 7. **Without groups, key stages get almost no tasks (45 s in the third run).** Their size follows `tail_task_bytes`, which is one lookup time at the driver's start, times 6.25 for 1,600 slots.
 
 No limit at this size: the driver (a fifth of a core, and 10 ms for a dispatch round trip), the workers' processors, and the disks.
