@@ -98,7 +98,7 @@ def count_job_operations(
 
 def predict_job_operations(report: dict[str, Any], data: Path, output: Path, idle_count: float) -> dict[str, int]:
     sizes = [path.stat().st_size for path in data.glob("*/*.parquet")]
-    stages = [stage for stage in report["stages"] if stage["task_count"]]
+    stages = [stage for stage in report["stages"] if stage["task_count"] and stage["kind"] != "check"]
     scans = [stage for stage in stages if any(name.startswith("snapshot") for name in stage["input_names"])]
     page_scans = [stage for stage in scans if "snapshot0" in stage["input_names"]]
     job = JobCounts(

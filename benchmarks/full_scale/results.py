@@ -49,6 +49,8 @@ _STRING_BYTES = {"text": 4300, "url": 60}
 
 _MAX_OUTPUT_FILE_BYTES = 1 << 30
 _FOOTER = bytes(4) + b"PAR1"
+_SPARSE_FOOTER = bytes(len(_FOOTER))
+"""Only a table checks the magic number, which takes a page for each file: 3.5 GB at a petabyte."""
 VECTOR_BYTES = 8
 
 
@@ -58,6 +60,7 @@ class ResultModel:
         self._live_row_counts: dict[str, int] = {}
         self._plan = plan
         self.sink = plan.sink
+        self._footer = _FOOTER if isinstance(plan.sink, TableSink) else _SPARSE_FOOTER
         self._scenario = scenario
         self._generator = np.random.default_rng(0)
         self._row_groups: dict[tuple[int, str], RowGroups] = {}
@@ -86,7 +89,7 @@ class ResultModel:
             return TaskResult()
         if isinstance(task, CompactionTask):
             first_file, row_count = task.output_files[0], sum(file.row_count for file in task.output_files)
-            files = build_output_files(attempt_id, row_count, first_file.key_range, first_file.tag)
+            files = build_output_files(attempt_id, row_count, first_file.key_range, first_file.tag, self._footer)
             return TaskResult(
                 TaskMetrics(files_opened=len(task.output_files)),
                 {},
@@ -170,7 +173,8 @@ class ResultModel:
         metrics = replace(metrics, files_opened=metrics.files_opened + open_count)
         if (index := stage.output_exchange_index) is None:
             layout = self._plan.sink.table.row_layout if isinstance(self._plan.sink, TableSink) else None
-            files = build_output_files(attempt_id, row_count, task.key_range, layout.keyed_file_tag if layout else "")
+            tag = layout.keyed_file_tag if layout else ""
+            files = build_output_files(attempt_id, row_count, task.key_range, tag, self._footer)
             return TaskResult(metrics, input_counts, row_count, output_files=files)
         written = self._build_exchange(index, attempt_id, row_count)
         return TaskResult(
@@ -229,7 +233,9 @@ def count_rows(files: Sequence[ExchangeFile], key_range: KeyRange) -> int:
     return row_count
 
 
-def build_output_files(attempt_id: str, row_count: int, key_range: KeyRange, tag: str = "") -> tuple[OutputFile, ...]:
+def build_output_files(
+    attempt_id: str, row_count: int, key_range: KeyRange, tag: str = "", footer: bytes = _FOOTER
+) -> tuple[OutputFile, ...]:
     file_count = max(math.ceil(row_count * _OUTPUT_ROW_BYTES / _MAX_OUTPUT_FILE_BYTES), 1)
     row_counts = [(row_count + index) // file_count for index in range(file_count)]
     return tuple(
@@ -237,7 +243,7 @@ def build_output_files(attempt_id: str, row_count: int, key_range: KeyRange, tag
             f"{attempt_id}-{index}.output",
             count * _OUTPUT_ROW_BYTES + len(_FOOTER),
             "0" * 16,
-            xxhash.xxh3_64_hexdigest(_FOOTER),
+            xxhash.xxh3_64_hexdigest(footer),
             count,
             key_range,
             footer_bytes=len(_FOOTER),
@@ -251,7 +257,7 @@ def write_sparse_file(directory: str, file: OutputFile | ExchangeFile) -> None:
     """An output file gets the bytes that the commit of a table checks: its footer, and a deletion vector's checksum."""
     with open(f"{directory}/{file.path}", "wb", buffering=0) as stream:
         stream.truncate(file.size_bytes)
-        if isinstance(file, OutputFile):
+        if isinstance(file, OutputFile) and file.footer_hash == xxhash.xxh3_64_hexdigest(_FOOTER):
             stream.write(FILE_HEADER + frame_bitmap(bytes(VECTOR_BYTES)) if file.file_changes else b"")
             stream.seek(file.size_bytes - len(_FOOTER))
             stream.write(_FOOTER)

@@ -21,7 +21,8 @@ A truncation, a new size, a rename and a removal show at once.
 | The same through the open descriptor, which would survive a removal | Not built. Nothing documents that the master applies a late report to an unlinked inode. |
 | **The manifest commits at once, and lists the files that were read in the last 1.5 s** | Chosen. The task's own check proves all earlier reads. The executor's next task of the stage runs the pending check, and a set of check tasks runs those of the last wave. The scheduler delays that set, so no slot sleeps, and later stages do not wait for it. Only the last stage's delay is on the critical path, and the driver looks up nothing. A file that is removed or replaced before its check cannot be proved, and fails the job by name. |
 
-A retained run is published only after the check set, because a job that reuses it reads no file and so would check none.
+A pending check first came on top of the task's own, which raised the metadata operations of a small task from 15.6 to 17.1. It now replaces
+that check, unless the version is weak. A retained run is published only after the check set, because a job that reuses it reads no file and so would check none.
 
 No wait covers a writer's mount that is paused or killed within that second. That breaks a
 [requirement](../../docs/operations/file-systems.md) of the file system.

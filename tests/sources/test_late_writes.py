@@ -12,11 +12,13 @@ import pytest
 from msgspec.structs import replace
 
 from partita.client.request import JobRequest
+from partita.execution import runner
 from partita.execution.scan import late_writes, parquet_input
 from partita.files.posix.store import PosixStore
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.task import CheckTask, QueryTask
+from partita.scheduler.config import SchedulerConfig
 from tests.support.in_process_cluster import InProcessCluster, draw_scaled_config
 
 FILE_COUNT, ROW_COUNT = 6, 2000
@@ -58,7 +60,7 @@ def pages(tmp_path, monkeypatch):
     Path("pages").mkdir()
     for index in range(FILE_COUNT):
         ids = range(index * ROW_COUNT, (index + 1) * ROW_COUNT)
-        table = pa.table({"id": ids, "key": [i * 7 % 5000 for i in ids], "text": [f"{i:0200}" for i in ids]})
+        table = pa.table({"id": ids, "key": [i // 2 for i in ids], "text": [f"{i:0200}" for i in ids]})
         pq.write_table(table, f"pages/{index}.parquet", row_group_size=500)
 
 
@@ -119,6 +121,21 @@ def test_file_that_is_removed_before_its_check_can_be_skipped():
     job.resume(max_bad_files=1)
     assert list(cluster.run_job(job).skipped_files) == [os.path.abspath("pages/0.parquet")]
     assert read_rows("FROM 'output/*.parquet'") == read_rows(QUERY)
+
+
+def test_rewrite_during_a_task_that_restores_the_modification_time_fails_the_job(monkeypatch):
+    def rewrite_and_close_ledger(*arguments, close_ledger=runner.close_ledger):
+        status = (path := Path("pages/5.parquet")).stat()
+        path.write_bytes(path.read_bytes())
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        return close_ledger(*arguments)
+
+    cluster = RecordingCluster()
+    cluster.config = SchedulerConfig()
+    monkeypatch.setattr(runner, "close_ledger", rewrite_and_close_ledger)
+    with pytest.raises(PermanentTaskError, match=r"5\.parquet changed after the job started: its change time differs"):
+        cluster.run_job(cluster.submit_script())
+    assert cluster.observations["CheckTask"]
 
 
 def test_run_is_retained_only_after_the_checks_have_passed():

@@ -21,7 +21,7 @@ from partita.execution.fetch_reuse import add_superseded_result, find_written_po
 from partita.execution.nominal_memory import run_with_nominal_memory
 from partita.execution.outputs import close_ledger, get_written_exchange, write_stage_output
 from partita.execution.pipeline import Batches, open_pipeline
-from partita.execution.scan.late_writes import list_pending_checks, run_checks
+from partita.execution.scan.late_writes import list_deferred_paths, list_pending_checks, run_checks
 from partita.execution.scan.snapshot import verify_unchanged
 from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.sparse_fetch import remove_unread_files
@@ -75,7 +75,7 @@ def _execute_task(task: Task, plan: Plan, context: TaskContext) -> TaskResult:
         expected_error = classify_error(error, context)
         if isinstance(task, QueryTask) and plan.stages[task.stage_index].sql:
             if expected_error is not error or isinstance(error, PermanentTaskError | IntegrityError):
-                _verify_input_files(task, plan, context, {})  # A changed input explains any such error.
+                _verify_input_files(task, plan, context, None)  # A changed input explains any such error.
             if isinstance(expected_error, PermanentTaskError):
                 expected_error = diagnose_failure(expected_error, task, plan, context)
         if expected_error is None or expected_error is error:
@@ -153,20 +153,24 @@ def _run_merge_task(task: MergeTask, plan: Plan, context: TaskContext) -> TaskRe
 
 
 def _verify_input_files(
-    task: QueryTask, plan: Plan, context: TaskContext, readers: Mapping[str, FileReader]
+    task: QueryTask, plan: Plan, context: TaskContext, readers: Mapping[str, FileReader] | None
 ) -> tuple[PendingCheck, ...]:
-    """An open file checks its own version. The others, and those that have changed, are looked up by path."""
+    """An open file checks its own version. The others, and those that have changed, are looked up by path.
+
+    readers is None after an error, when no check is left for later.
+    """
     stage_inputs = plan.stages[task.stage_index].inputs
     sources = [plan.sources[each.source_index] for each in stage_inputs if isinstance(each, ScanInput | FetchInput)]
     if any(source.is_replaced_table for source in sources):  # Its files never change.
         return ()
     files = [split.file for splits in task.file_splits.values() for split in splits]
-    pending_checks, paths = list_pending_checks(files, context), list(readers)
-    unchanged_paths = set(
-        itertools.compress(paths, run_parallel(lambda path: readers[path].is_unchanged(), paths, str))
-    )
+    pending_checks = () if readers is None else list_pending_checks(files, context)
+    skipped_paths = list_deferred_paths(pending_checks)
+    items = [item for item in (readers or {}).items() if item[0] not in skipped_paths]
+    results = run_parallel(lambda item: item[1].is_unchanged(), items, lambda item: item[0])
+    skipped_paths.update(itertools.compress((path for path, _ in items), results))
     entry_count = max((source.max_directory_entry_count for source in plan.sources), default=0)
     verify_unchanged(
-        [(file.path, file.version) for file in files if file.path not in unchanged_paths], context, entry_count
+        [(file.path, file.version) for file in files if file.path not in skipped_paths], context, entry_count
     )
     return pending_checks

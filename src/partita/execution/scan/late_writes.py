@@ -23,12 +23,17 @@ def list_pending_checks(files: Iterable[FileSnapshot], context: TaskContext) -> 
     """Call it just before the task's own check of files, which proves the reads that are older than REPORT_SECONDS."""
     now = time.monotonic()
     delays = {
-        (file.path, file.version.weaken()): seconds
+        (file.path, file.version): seconds
         for file in files
         if (seconds := context.read_times.get(file.path, now) + REPORT_SECONDS - now) > 0
         and select_store(file.path).may_miss_write(file.path, file.version)
     }
     return (PendingCheck(context.file_prefix, max(delays.values()), tuple(delays)),) if delays else ()
+
+
+def list_deferred_paths(checks: Iterable[PendingCheck]) -> set[str]:
+    """Returns the files for which checks replace the task's own. A weak version could be restored in between."""
+    return {path for check in checks for path, version in check.versions if version != version.weaken()}
 
 
 def run_checks(checks: Sequence[PendingCheck], plan: Plan, context: TaskContext) -> None:
