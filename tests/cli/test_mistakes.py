@@ -33,7 +33,7 @@ def assert_one_message(result: CommandResult, *expected_parts: str) -> None:
         pytest.param(format_copy("FROM '{data}/page/*.parquet'"), 3, "page/*.parquet", "heck", id="empty glob"),
         pytest.param(format_copy("FROM '{data}/pages'"), 3, "pages is neither", "/*.parquet", id="directory"),
         pytest.param(format_copy("FROM '{data}/{day}/*.parquet'"), 3, "{day}", "--var day=", id="missing variable"),
-        pytest.param(format_copy("FROM 's3://bucket/*.parquet'"), 3, "s3://", "mount", id="object store"),
+        pytest.param(format_copy("FROM 'gs://bucket/*.parquet'"), 3, "gs://", "mount", id="object store"),
         pytest.param(f"SELECT * FROM {PAGES}", 3, "no output", "COPY (SELECT", id="no COPY"),
         pytest.param(format_copy(f"FROM {PAGES}", "FORMAT avro"), 3, "avro", "FORMAT parquet", id="Avro output"),
         pytest.param(

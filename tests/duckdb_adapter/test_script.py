@@ -81,7 +81,7 @@ def test_copy_options(options: str, expected: ParquetOptions) -> None:
         (f"CREATE VIEW s.v AS SELECT 1; {COPY} (FORMAT parquet)", "schema name"),
         ("COPY t FROM 'a.parquet'", "COPY FROM"),
         ("COPY (SELECT $1) TO 'a.parquet'", "parameter"),
-        ("COPY v TO 's3://bucket/a.parquet'", "mounted file system"),
+        ("COPY v TO 'gs://bucket/a.parquet'", "mounted file system"),
         ("COPY v TO '{output}' (FORMAT parquet)", "--var output="),
         ("COPY v TO (concat('a', getvariable('b'))) (FORMAT parquet)", "computed value for the output path"),
         (f"{COPY} (FORMAT avro)", "COPY to avro"),

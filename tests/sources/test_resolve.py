@@ -101,7 +101,7 @@ def test_single_files_read_as_within_the_listing(
     [
         (["1.parquet", "absent/*.parquet"], {}, r"no files match absent/\*.parquet"),
         (["{data}/*.parquet"], {}, "pass --var data="),
-        (["s3://bucket/*.parquet"], {}, "mounted file system"),
+        (["gs://bucket/*.parquet"], {}, "mounted file system"),
         (["*.parquet"], {"encryption_config": "{}"}, "option encryption_config"),
         (["*.parquet"], {"union_by_nam": "true"}, "union_by_nam"),
         (["unnamed.pq"], {"union_by_name": "true"}, "column without a name in unnamed.pq"),

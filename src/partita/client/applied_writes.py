@@ -14,6 +14,7 @@ from partita.files.posix.versions import parse_modified_ns
 from partita.model.errors import UsageError
 from partita.model.input_record import InputRecord
 from partita.model.job import AppliedWrite
+from partita.model.paths import is_object_url
 from partita.model.plan import InputFile
 from partita.model.status import JobStatus
 from partita.sources.versions import compute_input_digest, convert_to_entry
@@ -94,9 +95,8 @@ def _compare_without_record(write: AppliedWrite, files: Sequence[InputFile]) -> 
         return [] if is_unchanged else sorted({file.path for file in files}), False
     # An earlier release recorded no input, but its job cannot have read a file that was written after the commit.
     committed_ns = (write.manifest.created_at if write.manifest else write.committed_by) * 1e9
-    return sorted(
-        {f.path for f in files if f.planned_version and parse_modified_ns(f.planned_version) > committed_ns}
-    ), True
+    versions = {file.path: file.planned_version for file in files if file.planned_version}
+    return sorted(p for p in versions if is_object_url(p) or parse_modified_ns(versions[p]) > committed_ns), True
 
 
 def _is_same_write(write: AppliedWrite, request: JobRequest) -> bool:

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 
 from partita.files.posix.real_paths import resolve_real_path
+from partita.model.paths import is_object_url
 from partita.model.plan import InputFile
 from partita.storage.interface import translate_storage_errors
 
@@ -27,5 +28,5 @@ def select_output_links(files: Iterable[InputFile], output_path: str, output_siz
 def _is_link(path: str) -> bool:
     """os.path.islink also returns False for an I/O error."""
     with suppress(FileNotFoundError):
-        return stat.S_ISLNK(os.lstat(path).st_mode)
+        return not is_object_url(path) and stat.S_ISLNK(os.lstat(path).st_mode)
     return False

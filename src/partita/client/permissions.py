@@ -8,6 +8,7 @@ from partita.files.posix.file_systems import is_on_network_mount
 from partita.files.posix.read_access import ReadAccess
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.errors import InputFileError, PlanningError
+from partita.model.paths import is_object_url
 from partita.model.plan import Credentials, PlannedJob
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
@@ -38,6 +39,7 @@ def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> Credent
         return None
     listings = zip(planned_job.plan.sources, planned_job.listings, strict=True)
     paths = [file.path for source, listing in listings if not source.is_replaced_table for file in listing]
+    paths = [path for path in paths if not is_object_url(path)]  # Each node has its own credentials.
     user = Credentials(os.geteuid(), (os.getegid(), *os.getgroups()))
     if paths and len(paths) > (_MAX_REMOTE_FILE_COUNT if is_on_network_mount(paths[0]) else _MAX_LOCAL_FILE_COUNT):
         if user.user_id == 0:  # Even if the file service restricts root, root can become the workers' user.

@@ -42,6 +42,7 @@ from partita.storage.output_manifest import find_current_manifest, parse_writes
 from partita.storage.output_path import open_mount
 from partita.storage.posix import PosixStorage
 from partita.storage.submission import build_job_spec, generate_job_id
+from partita.storage.trees import open_tree
 
 _TABLE_FORMAT = "delta"
 _MAX_RECORDED_PATTERN_COUNT = 1000
@@ -216,7 +217,7 @@ def _list_location_files(locations: Iterable[InputLocation]) -> Iterator[InputFi
         patterns_by_format.setdefault(location.format, []).append(location.pattern)
     for path in patterns_by_format.pop(_TABLE_FORMAT, ()):
         with translate_storage_errors(), borrow_database() as connection:
-            if list_versions(PosixStorage(path), path):
+            if list_versions(open_tree(path), path):
                 yield from resolve_source(connection, "delta_scan", [path], {})[1]
     for file_format, patterns in patterns_by_format.items():
         yield from list_input_files(file_format, patterns, allows_empty_pattern=True).files

@@ -8,6 +8,7 @@ from typing import Any
 import duckdb
 
 from partita.duckdb_adapter import bound_plan as bound
+from partita.duckdb_adapter.error_texts import remove_traceback
 from partita.duckdb_adapter.samples import open_sample
 from partita.duckdb_adapter.types import Json, read_type
 from partita.ir.engine import SampleRange
@@ -39,7 +40,7 @@ class Binder:
         try:
             return self.connection.execute(sql).fetchall()
         except duckdb.Error as error:
-            raise PlanningError(str(error)) from error
+            raise PlanningError(remove_traceback(str(error))) from error
 
     def evaluate_expression(self, sql: str) -> Any:
         return self.run_statement(f"SELECT {sql}")[0][0]
@@ -107,7 +108,7 @@ class Binder:
             relation = self.connection.sql(sql)
             return list(zip(relation.columns, map(str, relation.types), strict=True))
         except duckdb.Error as error:
-            raise PlanningError(str(error)) from error
+            raise PlanningError(remove_traceback(str(error))) from error
 
     def format_type(self, data_type: DataType) -> str:
         try:

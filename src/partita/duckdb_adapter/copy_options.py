@@ -14,6 +14,7 @@ from partita.duckdb_adapter.tokens import Token, get_text, split_tokens, strip_p
 from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PlanningError, StorageUnavailableError, UnsupportedQueryError
+from partita.model.paths import is_object_url
 from partita.model.plan import CsvFraming, ParquetOptions
 
 _OPTION_ALIASES = {
@@ -62,6 +63,8 @@ def parse_output_path(text: str, tokens: Sequence[Token]) -> str:
         path = _evaluate_constant("the output path", text, tokens, "VARCHAR")
     if placeholder := PLACEHOLDER.search(path):
         raise PlanningError(f"the output path contains {placeholder[0]}: pass --var {placeholder[1]}=VALUE")
+    if is_object_url(path):
+        raise UnsupportedQueryError(f"The output {path}", "S3 can only be read", "write to a mounted file system")
     if not path or "://" in path or path.upper() in ("STDOUT", "/DEV/STDOUT"):
         raise PlanningError(f"the output path {path!r} is not a directory on a mounted file system")
     # abspath alone would cancel "link/..", which names the parent of the link's target.

@@ -31,6 +31,11 @@ _CONVERTED_COLUMN = re.compile(r'source column "?(.*?)"?$')
 _SYSTEM_MESSAGES = (*map(os.strerror, errno.errorcode), "No files found that match")
 """DuckDB also reports corrupt content as an IO Error, but then without one of these."""
 _FAULT_MESSAGES = tuple(os.strerror(number) for number in errno.errorcode.keys() - PATH_ERRNOS)
+_OBJECT_READ_ERROR = re.compile(r"\bObjectReadError: (.*)")
+
+
+class ObjectReadError(Exception):
+    """DuckDB reports it as a general error, whose message is a traceback."""
 
 
 def find_error_cause(error: Exception) -> ErrorCause | None:
@@ -53,14 +58,19 @@ def parse_conversion_error(message: str) -> tuple[str | None, str | None]:
     return (value[3] or value[2]) if value else None, column[1] if column else None
 
 
+def remove_traceback(message: str) -> str:
+    return f"IO Error: {match[1]}" if (match := _OBJECT_READ_ERROR.search(message)) else message
+
+
 def remove_query_excerpt(message: str) -> str:
-    return _QUERY_EXCERPT.sub("", message).strip()
+    return _QUERY_EXCERPT.sub("", remove_traceback(message)).strip()
 
 
 def is_storage_fault(error: duckdb.Error) -> bool:
     """DuckDB gives the errno of a failed call only as text."""
     message = shorten_message(error)
-    return isinstance(error, duckdb.IOException) and any(f": {text}" in message for text in _FAULT_MESSAGES)
+    is_io_error = isinstance(error, duckdb.IOException) or _OBJECT_READ_ERROR.search(str(error)) is not None
+    return is_io_error and any(f": {text}" in message for text in _FAULT_MESSAGES)
 
 
 def shorten_message(error: duckdb.Error | str) -> str:
@@ -74,4 +84,4 @@ def translate_duckdb_errors() -> Iterator[None]:
     try:
         yield
     except duckdb.Error as error:
-        raise PlanningError(str(error)) from error
+        raise PlanningError(remove_traceback(str(error))) from error

@@ -12,6 +12,7 @@ import numpy.ma  # noqa: F401  PyArrow imports it on first use, which would be o
 
 from partita.duckdb_adapter.arrow_transport import TRANSPORT_SETTINGS
 from partita.duckdb_adapter.file_system import VirtualFileSystem
+from partita.duckdb_adapter.object_file_system import ObjectFileSystem
 from partita.duckdb_adapter.profile import PROFILING_STATEMENT
 from partita.duckdb_adapter.task_settings import CONNECTION_STATEMENTS, SINK_STATEMENTS, TASK_SETTINGS
 from partita.execution.arrow.cursor import Cursor
@@ -60,6 +61,8 @@ class Session:
         self._database.register_filesystem(self.file_system)
         self._csv_pieces = PieceFileSystem(self._stream_errors)
         self._database.register_filesystem(self._csv_pieces)
+        self.object_files = ObjectFileSystem(self._stream_errors)
+        self._database.register_filesystem(self.object_files)
 
     def load_functions(self, functions: Sequence[PythonFunction], context: TaskContext) -> None:
         """Registers those that no earlier task has. This worker may lack the packages of the job's other functions."""
@@ -94,6 +97,7 @@ class Session:
         for cursor in self._cursors.values():
             cursor.release_streams()
         self.file_system.remove_files()
+        self.object_files.remove_files()
         self._csv_pieces.close_files()
         if self._stream_errors:
             raise self._stream_errors[0]

@@ -20,6 +20,7 @@ from partita.formats.hive import parse_partitions, select_representative_paths
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 from partita.model.identifiers import fold_case
+from partita.model.paths import is_absolute_path
 from partita.model.plan import Column, RefusedField
 
 _MAX_LEADING_BAD_FILE_COUNT = 32
@@ -149,7 +150,7 @@ def _find_hive_columns(
         is_enabled = "hive_types" in options or all(parse_partitions(path).keys() == keys for path in paths)
     if not is_enabled or not keys:
         return {}
-    if parse_partitions(os.getcwd() + "/") and not all(map(os.path.isabs, paths)):
+    if parse_partitions(os.getcwd() + "/") and not all(map(is_absolute_path, paths)):
         raise UnsupportedQueryError(
             "A relative path to hive partitions from inside a key=value directory",
             "tasks read absolute paths, which have more keys",
@@ -170,9 +171,9 @@ def _find_filename_column(connection: duckdb.DuckDBPyConnection, options: Mappin
 
 def _build_filename_expressions(column_name: str | None, paths: Sequence[str]) -> dict[str, str]:
     """Tasks read absolute paths, and DuckDB's filename column keeps a relative path relative."""
-    if column_name is None or all(map(os.path.isabs, paths)):
+    if column_name is None or all(map(is_absolute_path, paths)):
         return {}
-    if any(map(os.path.isabs, paths)):
+    if any(map(is_absolute_path, paths)):
         raise UnsupportedQueryError(
             "The filename option with both relative and absolute paths",
             "tasks read absolute paths",

@@ -158,6 +158,7 @@ class JobStatus(Record, frozen=True):
     output_row_count: int = 0
     files_created: int = 0
     files_opened: int = 0
+    object_request_count: int = 0
     peak_task_memory_bytes: int = 0
     cpu_seconds: float = 0.0
     function_error_count: int = 0

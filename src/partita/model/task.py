@@ -401,6 +401,7 @@ class TaskMetrics(Record, frozen=True, omit_defaults=True):
     cpu_seconds: float = 0.0
     function_error_count: int = 0
     core_wait_seconds: float = 0.0
+    object_request_count: int = 0
 
 
 def add_metrics(first: TaskMetrics, second: TaskMetrics) -> TaskMetrics:

@@ -71,6 +71,8 @@ READ_BLOCK_BYTES = 4 << 20
 MAX_COPIED_BLOCK_BYTES = 512 << 10
 """Copying a larger block from the page cache costs more than a system call for each of its pages."""
 MAX_READ_GAP_BYTES = 16 << 10
+MAX_OBJECT_READ_GAP_BYTES = 1 << 20
+"""A request to an object store takes as long as the transfer of this many bytes, or more."""
 FOOTER_READ_BYTES = 64 << 10
 MIN_DECODED_PAGE_BYTES = 128 << 10
 """A fetch looks for pages to skip only if the gaps between its rows are larger."""

@@ -19,7 +19,7 @@ from partita.sources.resolve import resolve_source
 from partita.sources.versions import is_listed_version, read_metadata, wait_until_settled
 from partita.storage.delta.log import list_versions
 from partita.storage.interface import translate_storage_errors
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 _TRAILER_BYTES = 8
 """A Parquet file ends with the length of its metadata and a magic number."""
@@ -64,7 +64,7 @@ def has_later_version(source: Source) -> bool:
     """Whether source is a Delta table of which a new job would read another version."""
     if not source.table_path or source.has_explicit_version:
         return False
-    storage = PosixStorage(source.table_path)
+    storage = open_tree(source.table_path)
     return max(list_versions(storage, storage.directory), default=-1) != source.table_version
 
 

@@ -15,12 +15,13 @@ from partita.files.posix.versions import build_version, parse_entry_id, parse_la
 from partita.model.errors import PermanentTaskError
 from partita.model.input_record import pack_hashes
 from partita.model.object_version import ObjectVersion
+from partita.model.paths import is_object_url
 from partita.model.plan import InputFile, Plan
 from partita.sources.versions import is_listed_version, read_metadata
 from partita.storage.interface import translate_storage_errors
 
 MISSING_DEFECT = "it is missing"
-_CHANGE_TIME = re.compile(r" \(ctime \d+\.\d+\)\Z")
+_CHANGE_TIME = re.compile(r" \((ctime \d+\.\d+|ETag \S+)\)\Z")
 
 
 def append_change_time(path: str, defect: str) -> str:
@@ -31,7 +32,7 @@ def append_change_time(path: str, defect: str) -> str:
 @translate_storage_errors()
 def hash_directories(paths: Iterable[str]) -> bytes:
     """Returns Plan.directory_hashes for the absolute paths of the listed files."""
-    parents = {PurePath(directory) for directory in {path.rpartition("/")[0] or "/" for path in paths}}
+    parents = {PurePath(item) for item in {path.rpartition("/")[0] or "/" for path in paths} if not is_object_url(item)}
     directories = {item for parent in parents for item in (parent, *parent.parents) if item.name}
     names = [str(item) for item in sorted(directories, key=lambda item: (len(item.parts), item.parts))]
     metadata = read_metadata(names, len(names), trusts_directories=True, skips_missing=True)
@@ -75,6 +76,10 @@ def _is_file_removed(path: str, listed_files: Sequence[InputFile], plan: Plan, j
     The directory that lacks the name must be the one that the client saw, and lead to another listed file on its own
     device. One descriptor serves all lookups, so a mount between them cannot mix two file systems.
     """
+    if is_object_url(path):  # Another listed object shows that this node has the endpoint of the client.
+        files = [file for file in listed_files if file.path.split("/", 3)[:3] == path.split("/", 3)[:3]]
+        items = read_metadata([path, *(file.path for file in files)], skips_missing=True)
+        return path not in items and any(f.path in items and items[f.path].version == f.planned_version for f in files)
     directory = _find_existing_ancestor(path)
     with suppress(FileNotFoundError, NotADirectoryError), ExitStack() as stack:
         descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)  # Fails for a dangling symbolic link.  # noqa: TID251
@@ -107,5 +112,7 @@ def _has_later_file(directory: PurePath, descriptor: int, path: str, listed_file
 
 
 def _format_change_time(path: str) -> str:
+    if is_object_url(path):
+        return f" (ETag {read_metadata([path])[path].version.token})"
     revalidate_entry(path)
     return " (ctime {}.{:09})".format(*divmod(os.stat(path).st_ctime_ns, 10**9))  # noqa: TID251

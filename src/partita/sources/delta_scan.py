@@ -23,7 +23,7 @@ from partita.storage.delta.log_check import check_log
 from partita.storage.delta.schema import parse_type
 from partita.storage.delta.snapshot import TableSnapshot, list_checked_versions, read_snapshot
 from partita.storage.interface import is_present
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 
 def resolve_delta_scan(
@@ -39,12 +39,12 @@ def resolve_delta_scan(
     options = {name.lower(): value for name, value in options.items()}
     if len(paths) != 1 or options.keys() - {"version"}:
         raise PlanningError("delta_scan takes the path of one table, and optionally version = N")
-    storage = PosixStorage(os.path.expanduser(paths[0].removeprefix("file://")))
+    storage = open_tree(os.path.expanduser(paths[0].removeprefix("file://")))
     version = evaluate_option(connection, options, "version", "BIGINT")
     has_explicit_version = version is not None
     try:
         if not (versions := (list_checked_versions if version is None else list_versions)(storage, storage.directory)):
-            raise PlanningError(f"{paths[0]} is not a Delta table on a mounted file system: it has no {LOG_DIRECTORY}")
+            raise PlanningError(f"{paths[0]} is not a Delta table: it has no {LOG_DIRECTORY}")
         if version is not None and version not in versions:
             raise PlanningError(f"{paths[0]} has the versions {versions[0]} to {versions[-1]}, and not {version}")
         if version is None:
@@ -57,6 +57,7 @@ def resolve_delta_scan(
         listing = _list_files(snapshot, resolved_inputs)
     except OSError as error:
         raise translate_os_error(paths[0], error) from error
+    resolved_inputs.serve_objects(connection, (file.path for file in listing), listing)
     columns = tuple(Column(f["name"], str(connection.sqltype(str(parse_type(f["type"]))))) for f in snapshot.fields)
     partition_names = tuple(snapshot.metadata["partitionColumns"]) if listing else ()
     sizes = {file.path: entry.size_bytes for file, entry in zip(listing, snapshot.files, strict=True)}

@@ -3,10 +3,11 @@
 import os
 import re
 from collections.abc import Sequence
-from contextlib import suppress
 
 from partita.model.errors import PlanningError
+from partita.model.paths import make_absolute_path
 from partita.sources.listing import DATASET_METADATA_NAMES, Expansion, escape_glob
+from partita.sources.versions import read_metadata
 from partita.sources.work_files import HIDDEN_PREFIXES, UPLOAD_SUFFIXES
 
 _FORMAT_SUFFIX = re.compile(r"\.[a-z]+(\.zstd?)?(\.gz)?\Z", re.IGNORECASE)
@@ -56,9 +57,8 @@ def _is_auxiliary(relative_path: str, file_format: str) -> bool:
 
 
 def _has_content(path: str) -> bool:
-    with suppress(FileNotFoundError):
-        return os.path.getsize(path) > 0  # noqa: TID251
-    return False
+    metadata = read_metadata([make_absolute_path(path)], trusts_directories=True, skips_missing=True)
+    return any(item.version.size_bytes for item in metadata.values())
 
 
 def _find_json_metadata(paths: Sequence[str]) -> list[str]:

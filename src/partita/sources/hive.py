@@ -10,4 +10,4 @@ def get_hive_path(file: InputFile | FileSnapshot) -> str:
     if file.table_file is None or not (values := file.table_file.partition_values):
         return file.path
     directories = "".join(f"/{name}={escape_partition_value(value)}" for name, value in values.items())
-    return directories + file.path.replace("=", "%3D")
+    return f"{directories}/" + file.path.removeprefix("/").replace("=", "%3D")

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.files.interface import ObjectMetadata
 from partita.model.errors import PlanningError
+from partita.model.paths import S3_PREFIX, is_object_url, join_path
 from partita.model.plan import InputFile
 from partita.sources.directory_inputs import check_directory_files
 from partita.sources.listing import Expansion, expand_path
@@ -100,11 +101,11 @@ def match_patterns(
         matches.has_only_globs &= expansion.glob is not None
         matches.max_entry_count = max(matches.max_entry_count, expansion.max_entry_count)
     _refuse_undecodable_names(matches.expanded_paths)
-    matches.paths = [path if path.startswith("/") else directory + path for path in matches.expanded_paths]
+    matches.paths = [path if path.startswith(("/", S3_PREFIX)) else directory + path for path in matches.expanded_paths]
     named_paths = [path for expansion in expansions if expansion.glob is None for path in expansion.paths]
     committed_paths = (*matches.committed_by_path, *select_committed_paths(named_paths))
-    matches.committed_paths = {os.path.join(directory, path) for path in committed_paths}
-    if len(matches.paths) >= min_entry_id_count:
+    matches.committed_paths = {join_path(directory, path) for path in committed_paths}
+    if len(matches.paths) >= min_entry_id_count and not any(map(is_object_url, patterns)):
         entry_ids = itertools.chain.from_iterable(map(Expansion.iterate_entry_ids, expansions, path_groups))
         if placeholders := {path for path, file in matches.committed_by_path.items() if file.is_placeholder}:
             pairs = zip(matches.expanded_paths, entry_ids, strict=True)

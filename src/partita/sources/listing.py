@@ -7,6 +7,7 @@ import re
 import stat
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 
@@ -16,9 +17,11 @@ from partita.files.posix.file_systems import is_on_network_mount
 from partita.files.posix.metadata import revalidate_entries
 from partita.files.posix.real_paths import read_file_mode, resolve_real_path
 from partita.files.posix.revalidation import revalidate_entry
+from partita.files.s3.store import read_object_mode
 from partita.files.stores import select_store
 from partita.model.errors import PlanningError
 from partita.model.file_names import PARQUET_EXTENSION, TEXT_EXTENSIONS
+from partita.model.paths import S3_PREFIX, is_object_url, join_path, normalize_path
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
 from partita.storage.delta import log
 from partita.storage.layout import (
@@ -31,6 +34,7 @@ from partita.storage.layout import (
 )
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
+_ROOT = re.compile(f"/|{S3_PREFIX}[^/]*/?")
 _FILE_EXTENSION = re.compile(r"\.[A-Za-z]\w*\Z")
 GLOB_CHARACTER = re.compile(r"[*?\[]")
 _INTERNAL_NAME = re.compile(f"{re.escape(HIDDEN_SUFFIX)}|{re.escape(REPLACEMENT_GUARD_INFIX)}")
@@ -85,15 +89,15 @@ class _DirectoryEntries(DirectoryListing):
 def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
     """Lists a file, a glob or a directory, which stands for all files below it with an extension of file_format."""
     pattern = _FILE_URL_PREFIX.sub("", pattern)
-    select_store(pattern)  # Refuses a URL.
+    select_store(pattern)  # Refuses a URL of another scheme.
     pattern = os.path.expanduser(pattern)
     try:
         if GLOB_CHARACTER.search(pattern):
             expansion = _expand_glob(pattern, marker_name, output_format=file_format)
-            if expansion.paths or not stat.S_ISREG(read_file_mode(pattern)):
+            if expansion.paths or not stat.S_ISREG(_read_mode(pattern)):
                 return expansion
         try:
-            mode = os.stat(pattern).st_mode  # noqa: TID251
+            mode = read_object_mode(pattern) if is_object_url(pattern) else os.stat(pattern).st_mode  # noqa: TID251
         except FileNotFoundError:
             _refuse_dangling_symlinks(filter(_is_link, [pattern]))
             return Expansion([], {})
@@ -113,11 +117,11 @@ def escape_glob(path: str) -> str:
 
 
 def is_relative_path(pattern: str) -> bool:
-    return not pattern.startswith(("/", "~", "file:"))
+    return not pattern.startswith(("/", "~", "file:", S3_PREFIX))
 
 
 def make_absolute(pattern: str) -> str:
-    return os.path.join(escape_glob(os.getcwd()), os.path.expanduser(_FILE_URL_PREFIX.sub("", pattern)))
+    return join_path(escape_glob(os.getcwd()), os.path.expanduser(_FILE_URL_PREFIX.sub("", pattern)))
 
 
 def match_glob(glob: str, path: str) -> bool:
@@ -147,7 +151,7 @@ def _expand_directory(directory: str, file_format: str, marker_name: str) -> Exp
     expansion = _expand_glob(pattern, marker_name, filter_names)
     if file_format == "parquet" and not expansion.paths:
         expansion = _expand_glob(pattern, marker_name, lambda names: list(filter(_HIVE_FILE_NAME.fullmatch, names)))
-    return replace(expansion, directory=os.path.normpath(directory))
+    return replace(expansion, directory=normalize_path(directory))
 
 
 def _expand_glob(
@@ -156,15 +160,16 @@ def _expand_glob(
     """filter_names replaces the last component of pattern. An output named like a file of output_format matches too."""
     if "\\" in pattern:
         raise PlanningError(f"the glob {pattern} contains a backslash: separate directories with '/'")
-    glob = os.path.normpath(pattern)
-    *directory_components, file_component = glob.removeprefix("/").split("/")
+    glob = normalize_path(pattern)
+    root = match[0] if (match := _ROOT.match(glob)) else ""
+    *directory_components, file_component = glob.removeprefix(root).split("/")
     if [*directory_components, file_component].count(_RECURSIVE_COMPONENT) > 1:
         raise PlanningError(f"the glob {pattern} contains '**' more than once")
     if file_component == _RECURSIVE_COMPONENT:
         directory_components.append(_RECURSIVE_COMPONENT)
     with ThreadPoolExecutor(_LISTING_THREAD_COUNT) as pool:
         walker = _Walker(pool, file_component, filter_names or partial(fnmatch.filter, pat=file_component))
-        directories = ["/" if glob.startswith("/") else ""]
+        directories = [root]
         partition_parents: list[str] = []
         for component in directory_components:
             partition_parents += directories if "=" in component else ()
@@ -229,7 +234,14 @@ def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries
 def _is_partita_table(directory: str) -> bool:
     """Another program's vacuum may have removed the guard file."""
     own_paths = (directory + log.GUARD_NAME, directory + log.DATA_DIRECTORY)
-    return stat.S_ISDIR(read_file_mode(directory + log.LOG_DIRECTORY)) and any(map(read_file_mode, own_paths))
+    return stat.S_ISDIR(_read_mode(directory + log.LOG_DIRECTORY)) and any(map(_read_mode, own_paths))
+
+
+def _read_mode(path: str) -> int:
+    """Returns 0 for an absent path."""
+    with suppress(FileNotFoundError):
+        return read_object_mode(path) if is_object_url(path) else read_file_mode(path)
+    return 0
 
 
 def _is_link(path: str) -> bool:
@@ -270,9 +282,9 @@ class _Walker:
         listings = select_store(unlisted[0]).list_directories(unlisted) if unlisted else []
         self.entries.update(zip(unlisted, map(_omit_internal_directories, listings), strict=True))
         for directory, listing in zip(unlisted, listings, strict=True):
-            if listing is None:
+            if listing is None and not is_object_url(directory):
                 self._confirm_absence(directory)
-            elif TOMBSTONE_NAME in listing.file_names:
+            elif listing and TOMBSTONE_NAME in listing.file_names:
                 raise UnstableListingError(directory, "was replaced")
         return [self.entries[directory] for directory in directories]
 
@@ -310,7 +322,7 @@ class _Walker:
         return self._revalidate_directories(directories)
 
     def _revalidate_directories(self, directories: list[str]) -> list[str]:
-        if directories and is_on_network_mount(os.path.abspath(directories[0])):
+        if directories and not is_object_url(directories[0]) and is_on_network_mount(os.path.abspath(directories[0])):
             revalidate_entries((directory[:-1] for directory in directories), self.max_entry_count, self._pool)
         return directories
 

@@ -14,11 +14,12 @@ from partita.formats.hive import parse_partitions
 from partita.model.errors import CorruptRecordError, FormatVersionError, PlanningError
 from partita.model.file_names import TEXT_EXTENSIONS
 from partita.model.job import ManifestFile
+from partita.model.paths import make_absolute_path
 from partita.model.plan import Bucketing, Column, KeyRange
 from partita.sources.listing import Expansion, infer_format, match_glob
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 _HIVE_SUFFIX = re.compile(r"([^/=]+=[^/]*/)*[^/]*\Z")
 
@@ -45,7 +46,7 @@ def find_committed_files(expansion: Expansion, file_format: str) -> dict[str, Co
     committed_files = {}
     output_directories = set()
     for directory in sorted(directories):  # The manifest of a member follows that of its group.
-        manifest = read_output_manifest(PosixStorage("."), os.path.abspath(directory))
+        manifest = read_output_manifest(open_tree(directory), make_absolute_path(directory))
         if manifest is None or (
             file_format != "parquet" and not any(file.path.endswith(TEXT_EXTENSIONS) for file in manifest.files)
         ):
@@ -79,7 +80,7 @@ def select_committed_paths(paths: Sequence[str]) -> set[str]:
     committed_paths: set[str] = set()
     for root in roots:
         with suppress(PermissionError, CorruptRecordError, FormatVersionError):
-            manifest = read_output_manifest(PosixStorage("."), os.path.abspath(root))
+            manifest = read_output_manifest(open_tree(root), make_absolute_path(root))
             committed_paths.update(root + file.path for file in (manifest.files if manifest else ()))
     return committed_paths.intersection(paths)
 

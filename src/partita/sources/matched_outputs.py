@@ -5,13 +5,14 @@ from collections.abc import Sequence
 
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.errors import PlanningError
+from partita.model.paths import make_absolute_path
 from partita.sources.errors import UnstableListingError
 from partita.sources.listing import Expansion, escape_glob, expand_path, infer_format
 from partita.sources.manifests import CommittedFile, find_committed_files
 from partita.storage.interface import translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 
 @translate_storage_errors()
@@ -35,7 +36,7 @@ def expand_matched_outputs(expansions: Sequence[Expansion], own_path: str) -> di
     for expansion in expansions:
         other_files = [path for path in expansion.paths if path not in expansion.output_directories]
         for directory in sorted(expansion.output_directories):
-            manifest = read_output_manifest(PosixStorage("."), os.path.abspath(directory))
+            manifest = read_output_manifest(open_tree(directory), make_absolute_path(directory))
             real_directory, outputs[directory] = resolve_real_path(directory), {}
             if manifest is None or all(f"{real_directory}/{file.path}" in listed_paths for file in manifest.files):
                 continue

@@ -6,6 +6,7 @@ import re
 from partita.duckdb_adapter.script import Script
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.identifiers import fold_case
+from partita.model.paths import is_object_url
 from partita.model.plan import ParquetOptions, Source
 from partita.sources.listing import GLOB_CHARACTER, TYPICAL_OUTPUT_STEM, infer_format, match_glob
 from partita.storage.interface import translate_storage_errors
@@ -26,6 +27,8 @@ def may_match_output(source: Source, script: Script) -> bool:
 
 def _match_directory(pattern: str, directory: str, options: ParquetOptions) -> bool:
     """pattern is absolute, and directory is a real path. Any value of a partition key may occur."""
+    if is_object_url(pattern) or is_object_url(directory):  # Only a table is written to an object store.
+        return False
     components = os.path.normpath(pattern).split("/")
     literals = [re.sub(r"\[([*?\[])\]", r"\1", component) for component in components]
     is_glob = [bool(GLOB_CHARACTER.search(re.sub(r"\[[*?\[]\]", "", component))) for component in components]

@@ -22,6 +22,7 @@ from partita.formats.registry import get_format
 from partita.formats.schema import ResolvedSchema
 from partita.model.errors import PlanningError
 from partita.model.identifiers import fold_case
+from partita.model.paths import is_object_url
 from partita.model.plan import Column, InputFile, Source, SourceCall, estimate_listing_bytes
 from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.engine_listing import list_engine_matches
@@ -53,6 +54,7 @@ def resolve_source(
     try:
         arguments = (file_format, tuple(paths), bool(evaluate_option(connection, options, "allow_empty", "BOOLEAN")))
         listing = resolved_inputs.list_files(arguments)
+        resolved_inputs.serve_objects(connection, paths, listing.files)
         if not listing.files:
             raise build_no_match_error(paths[0])
         null_keys = {file.null_keys if file else () for file in listing.committed_files}
@@ -126,6 +128,7 @@ def _resolve_paths(
         elif any(map(GLOB_CHARACTER.search, paths)):
             matches = listing.schema_paths
     files, expanded_paths = listing.files if listing else (), None if matches is None else tuple(matches)
+    resolved_inputs.serve_objects(connection, paths, files)
     source = Source("parquet", describe_paths(paths), {}, (), len(files), 0, 0, {}, call=call)
     return msgspec.structs.replace(source, expanded_paths=expanded_paths), files
 
@@ -143,6 +146,8 @@ def _list_unless_refused(
 
 def _may_match_directory(connection: duckdb.DuckDBPyConnection, function_name: str, pattern: str) -> bool:
     """DuckDB's glob() also returns the directories that a last component without wildcards names."""
+    if is_object_url(pattern):
+        return False
     directory, name = os.path.split(pattern)
     if function_name == "glob" and GLOB_CHARACTER.search(directory):
         return not GLOB_CHARACTER.search(name)

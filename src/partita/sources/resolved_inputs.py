@@ -8,18 +8,22 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 
+import duckdb
+
 from partita.files.interface import MAX_SETTLE_SECONDS, ObjectMetadata
 from partita.files.posix.clock import read_clock, shares_clock
 from partita.files.posix.versions import parse_entry_id
 from partita.model import thresholds
 from partita.model.object_version import ObjectVersion
+from partita.model.paths import is_object_url, make_absolute_path
+from partita.model.plan import InputFile
 from partita.sources.engine_listing import list_engine_matches
 from partita.sources.errors import UnstableListingError, repeat_interrupted_listing
 from partita.sources.input_files import Listing, Matches, build_listing, match_patterns
 from partita.sources.versions import read_metadata, wait_until_settled
 from partita.storage.delta.log import get_entry_path, list_versions
 from partita.storage.interface import translate_storage_errors
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 MAX_PASS_COUNT = 14
 _COMPLETE_PASS_COUNT = 3
@@ -48,7 +52,7 @@ class _Names:
     def collect_paths(self) -> set[str]:
         """Returns absolute paths. A later version of a table counts as its log entry."""
         paths = {path for matches in self.matches.values() for path in matches.paths}
-        paths.update(os.path.abspath(path) for matches in self.engine_matches.values() for path in matches)
+        paths.update(make_absolute_path(path) for matches in self.engine_matches.values() for path in matches)
         return paths.union(get_entry_path(*item) for item in self._list_later_versions())
 
     def omit_paths(self, paths: Collection[str]) -> "_Names":
@@ -60,7 +64,7 @@ class _Names:
             },
             {arguments: matches.omit_paths(paths) for arguments, matches in self.matches.items()},
             {
-                arguments: [path for path in matches if os.path.abspath(path) not in paths]
+                arguments: [path for path in matches if make_absolute_path(path) not in paths]
                 for arguments, matches in self.engine_matches.items()
             },
         )
@@ -113,6 +117,18 @@ class ResolvedInputs:
         self._weak_paths.update(own_paths)
         self._metadata |= read_metadata([path for path in paths if path not in self._metadata], len(paths))
         return list(map(self._get_version, paths))
+
+    def serve_objects(
+        self, connection: duckdb.DuckDBPyConnection, patterns: Iterable[str], files: Iterable[InputFile]
+    ) -> None:
+        """Lets connection read s3:// URLs if patterns have one. It then reads the listed versions of files."""
+        if any(map(is_object_url, patterns)):
+            from partita.duckdb_adapter.object_file_system import register_object_file_system  # Imports fsspec.
+
+            file_system = register_object_file_system(connection)
+            for file in files:
+                if item := self._metadata.get(file.path):
+                    file_system.pin_version(file.path, item.version, item.changed_ns // 10**9)
 
     @translate_storage_errors()
     def synchronize(self) -> bool:
@@ -231,7 +247,7 @@ class ResolvedInputs:
 
         return _Names(
             {
-                table: [version, *(item for item in list_versions(PosixStorage(table), table) if item > version)]
+                table: [version, *(item for item in list_versions(open_tree(table), table) if item > version)]
                 for table, version in self.table_versions.items()
             },
             {key: match_again(key) if matches.has_globs else matches for key, matches in names.matches.items()},

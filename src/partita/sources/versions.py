@@ -1,6 +1,7 @@
 """Reads the versions of input files without opening them (journal/file-catalog.md)."""
 
 import errno
+import itertools
 import os
 import time
 from collections.abc import Iterable, Sequence
@@ -13,6 +14,7 @@ from partita.files.posix.versions import parse_entry_id
 from partita.files.stores import select_store
 from partita.model.input_record import compute_set_digest, hash_input_file
 from partita.model.object_version import ObjectVersion
+from partita.model.paths import is_object_url
 from partita.model.plan import Credentials, InputFile
 
 
@@ -25,14 +27,16 @@ def read_metadata(
     skips_missing: bool = False,
 ) -> dict[str, ObjectMetadata]:
     """Like ObjectStore.read_metadata, by path. Raises FileNotFoundError for a missing file, unless skips_missing."""
-    if not paths:
-        return {}
-    items = select_store(paths[0]).read_metadata(
-        paths, max_entry_count, reader=reader, trusts_directories=trusts_directories
-    )
-    if not skips_missing and None in items:
-        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), paths[items.index(None)])
-    return {path: item for path, item in zip(paths, items, strict=True) if item}
+    metadata: dict[str, ObjectMetadata] = {}
+    for _, run in itertools.groupby(paths, is_object_url):
+        group = list(run)
+        items = select_store(group[0]).read_metadata(
+            group, max_entry_count, reader=reader, trusts_directories=trusts_directories
+        )
+        if not skips_missing and None in items:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), group[items.index(None)])
+        metadata.update({path: item for path, item in zip(group, items, strict=True) if item})
+    return metadata
 
 
 def check_listed_version(file: InputFile, watermark_ns: int, actual: ObjectVersion) -> ObjectVersion:
@@ -55,7 +59,7 @@ def is_listed_version(file: InputFile, watermark_ns: int, actual: ObjectVersion)
 
 def convert_to_entry(file: InputFile, watermark_ns: int) -> InputFile:
     """Returns file as a listing without versions had it at watermark_ns, or file itself if that is newer."""
-    if file.planned_version is None or not watermark_ns:
+    if file.planned_version is None or not watermark_ns or is_object_url(file.path):
         return file
     entry = replace(file, planned_version=None, entry_id=parse_entry_id(file.planned_version))
     return entry if is_listed_version(entry, watermark_ns, file.planned_version) else file

@@ -1,9 +1,9 @@
 """Refuses a listing that includes the uncommitted or auxiliary files of a writer."""
 
-import os
 import re
 from collections.abc import Iterator
 
+from partita.files.streams import read_size
 from partita.model.errors import PlanningError
 from partita.sources.listing import Expansion, align_glob, has_parquet_name, match_glob
 from partita.storage.layout import GLOB_GUARD_NAME, UNPUBLISHED_DIRECTORY_PATTERN
@@ -38,7 +38,7 @@ def _iterate_work_names(glob: str, path: str) -> Iterator[str]:
     for component, name in zip(align_glob(glob, path), path.split("/"), strict=True):
         is_hidden = name.startswith(HIDDEN_PREFIXES) and not component.startswith(HIDDEN_PREFIXES)
         is_upload = name.endswith(UPLOAD_SUFFIXES) and component.endswith("*")
-        if (is_hidden or is_upload) and "=" not in name and (name != "_SUCCESS" or os.path.getsize(path)):  # noqa: TID251
+        if (is_hidden or is_upload) and "=" not in name and (name != "_SUCCESS" or read_size(path)):
             yield name
 
 

@@ -24,8 +24,8 @@ class FileInfo(NamedTuple):
     device: int = 0
 
 
-class Storage(Protocol):
-    """A file system. A path is relative to the storage directory, or absolute.
+class FileTree(Protocol):
+    """What a file system and an object store have in common. A path is relative to the tree's root, or absolute.
 
     Methods raise OSError. Only FileNotFoundError means that a path is absent. After any error, including
     FileExistsError, the operation may have taken effect or may take effect later.
@@ -43,21 +43,15 @@ class Storage(Protocol):
     def may_cache_entries(self) -> bool:
         """Return False for a local file system."""
 
-    def is_writable(self, path: str) -> bool:
-        """Return whether this process may create an entry in the directory."""
-
     def open_directory(
         self, path: str, *, follow_symlinks: bool = True, prefetches_entries: bool = False
-    ) -> AbstractContextManager["Storage"]:
-        """Return a Storage whose paths are relative to this directory, which is looked up only once.
+    ) -> AbstractContextManager[Self]:
+        """Return a tree whose paths are relative to this directory, which is looked up only once.
 
         FileNotFoundError from it proves absence even if the mount can disappear. Without follow_symlinks, it raises
         NotADirectoryError if the last component of path is a symbolic link. With prefetches_entries, a mount may
         answer this thread's lookups from one listing, which is as old as this call.
         """
-
-    def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
-        """Create a file under a name that no other process uses, fsync it and verify that it is readable."""
 
     def create_empty_file(self, path: str) -> None:
         """Create a file if it is absent. Only its name matters, so it is not fsynced."""
@@ -65,42 +59,18 @@ class Storage(Protocol):
     def read_file(self, path: str, offset: int = 0, max_bytes: int = sys.maxsize, *, use_cache: bool = True) -> bytes:
         """Read max_bytes from offset, or fewer at the end of the file. The page cache can hide a lost file."""
 
-    def create_inline_record(self, path: str, data: bytes) -> None:
-        """Like link, for a symbolic link that holds data, which has no NUL. It needs no fsync but its directory's."""
-
-    def read_record(self, path: str) -> bytes:
-        """Read a regular file or an inline record."""
-
     def get_info(self, path: str) -> FileInfo:
         """Describe the path itself, not the target of a symbolic link."""
 
     def list_directory(self, path: str) -> list[str]: ...
 
-    def create_directory(self, path: str, umask: int = 0) -> None:
-        """Create one directory if it is absent, without the mode bits in umask. Its parent must exist."""
-
-    def link(self, source: str, target: str) -> None:
-        """Give a file a second name. Of several calls with one target, at most one takes effect."""
-
-    def rename(self, source: str, target: str, target_directory: Self | None = None) -> None:
-        """Move a path atomically. A directory never replaces a non-empty directory or a file.
-
-        target is relative to target_directory, if that is given.
-        """
-
     def restrict_mode(self, path: str, umask: int) -> None:
         """Clear the mode bits in umask."""
-
-    def update_modification_time(self, path: str, timestamp: float | None = None) -> None:
-        """Set it to timestamp, or to the file service's current time."""
 
     def sync_directory(self, path: str) -> None:
         """Make the directory's entries durable."""
 
     def remove_file(self, path: str) -> None: ...
-
-    def remove_directory(self, path: str) -> None:
-        """Remove an empty directory."""
 
     def generate_token(self) -> str:
         """Return 16 hexadecimal digits that no other call on any machine returns."""
@@ -122,6 +92,40 @@ class Storage(Protocol):
         """
 
 
+class Storage(FileTree, Protocol):
+    """A file system, whose root is the storage directory."""
+
+    def is_writable(self, path: str) -> bool:
+        """Return whether this process may create an entry in the directory."""
+
+    def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
+        """Create a file under a name that no other process uses, fsync it and verify that it is readable."""
+
+    def create_inline_record(self, path: str, data: bytes) -> None:
+        """Like link, for a symbolic link that holds data, which has no NUL. It needs no fsync but its directory's."""
+
+    def read_record(self, path: str) -> bytes:
+        """Read a regular file or an inline record."""
+
+    def create_directory(self, path: str, umask: int = 0) -> None:
+        """Create one directory if it is absent, without the mode bits in umask. Its parent must exist."""
+
+    def link(self, source: str, target: str) -> None:
+        """Give a file a second name. Of several calls with one target, at most one takes effect."""
+
+    def rename(self, source: str, target: str, target_directory: Self | None = None) -> None:
+        """Move a path atomically. A directory never replaces a non-empty directory or a file.
+
+        target is relative to target_directory, if that is given.
+        """
+
+    def update_modification_time(self, path: str, timestamp: float | None = None) -> None:
+        """Set it to timestamp, or to the file service's current time."""
+
+    def remove_directory(self, path: str) -> None:
+        """Remove an empty directory."""
+
+
 @contextmanager
 def translate_storage_errors() -> Iterator[None]:
     """Raise StorageUnavailableError for an OSError. Also usable as a decorator."""
@@ -131,21 +135,21 @@ def translate_storage_errors() -> Iterator[None]:
         raise StorageUnavailableError(f"storage error: {error}") from error
 
 
-def read_if_present(storage: Storage, path: str) -> bytes | None:
+def read_if_present(storage: FileTree, path: str) -> bytes | None:
     try:
         return storage.read_file(path)
     except FileNotFoundError:
         return None
 
 
-def list_if_present(storage: Storage, path: str) -> list[str]:
+def list_if_present(storage: FileTree, path: str) -> list[str]:
     try:
         return storage.list_directory(path)
     except FileNotFoundError:
         return []
 
 
-def read_file_sizes(storage: Storage, paths: Iterable[str]) -> dict[str, int]:
+def read_file_sizes(storage: FileTree, paths: Iterable[str]) -> dict[str, int]:
     """Omit the absent files. On MooseFS, this costs a few listings of each directory instead of a lookup per file."""
     groups = defaultdict(list)
     for path in paths:
@@ -167,7 +171,7 @@ def read_file_sizes(storage: Storage, paths: Iterable[str]) -> dict[str, int]:
     return sizes
 
 
-def is_present(storage: Storage, path: str) -> bool:
+def is_present(storage: FileTree, path: str) -> bool:
     """Unlike os.path.exists, this raises during an outage."""
     try:
         storage.get_info(path)

@@ -10,6 +10,7 @@ from urllib.parse import quote
 from partita.files.posix.file_systems import parse_mount_table, read_mount_table
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.errors import StorageUnavailableError
+from partita.model.paths import is_object_url
 
 _FSTAB_PATH = Path("/etc/fstab")
 _MAX_LINK_COUNT = 40
@@ -25,6 +26,8 @@ def record_mount_point(directory: str) -> None:
 
 def check_mounted(directory: str) -> None:
     """Raise StorageUnavailableError if directory is below a remembered or configured mount point without its mount."""
+    if is_object_url(directory):
+        return
     path, mounted = Path(directory).resolve(), parse_mount_table(read_mount_table())
     configured = parse_mount_table(_FSTAB_PATH.read_bytes()) if os.access(_FSTAB_PATH, os.R_OK) else {}
     for parent in (path, *path.parents[:-1]):
@@ -51,7 +54,7 @@ def select_paths_on_mount(paths: Sequence[str], directory: str) -> list[str]:
             return resolve_links(path.parent / path.readlink(), link_count + 1) if path.is_symlink() else path
         return path
 
-    parents = set(map(os.path.dirname, paths))
+    parents = {parent for parent in set(map(os.path.dirname, paths)) if not is_object_url(parent)}
     parents = {parent for parent in parents if _find_mount_point(resolve_links(Path(parent)), mounted) == mount_point}
     return [path for path in paths if os.path.dirname(path) in parents]
 

@@ -10,7 +10,7 @@ import xxhash
 
 from partita.model.errors import CorruptRecordError, FormatVersionError
 from partita.model.job import AppliedWrite, ManifestFile, ManifestInput, OutputManifest, WriteIdentity
-from partita.storage.interface import Storage, translate_storage_errors
+from partita.storage.interface import FileTree, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.records import check_format_version
 
@@ -49,7 +49,7 @@ def list_output_names(manifest: OutputManifest) -> set[str]:
     return {OUTPUT_MANIFEST_NAME, *member_manifests, *(file.path for file in manifest.files)}
 
 
-def list_present_names(storage: Storage, output_path: str, manifest: OutputManifest) -> set[str]:
+def list_present_names(storage: FileTree, output_path: str, manifest: OutputManifest) -> set[str]:
     """List the directory, with the entries of each member, and of each parent of a file without rows, in its place."""
     parents = {str(path) for file in manifest.files if not file.row_count for path in PurePath(file.path).parents}
     names = set(storage.list_directory(output_path))
@@ -60,7 +60,7 @@ def list_present_names(storage: Storage, output_path: str, manifest: OutputManif
     return names
 
 
-def find_manifest_header(storage: Storage, output_path: str) -> ManifestHeader | None:
+def find_manifest_header(storage: FileTree, output_path: str) -> ManifestHeader | None:
     """Like find_output_manifest, but reads only the start of a manifest that encode_output_manifest wrote."""
     with suppress(FileNotFoundError, NotADirectoryError, IsADirectoryError, msgspec.DecodeError):
         start = storage.read_file(posixpath.join(output_path, OUTPUT_MANIFEST_NAME), max_bytes=_HEADER_BYTES)
@@ -69,7 +69,7 @@ def find_manifest_header(storage: Storage, output_path: str) -> ManifestHeader |
     return ManifestHeader(manifest.format_version, manifest.job_id, manifest.commit_id) if manifest else None
 
 
-def find_output_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
+def find_output_manifest(storage: FileTree, output_path: str) -> OutputManifest | None:
     """Return None unless output_path has a manifest that can be decoded. Its inputs are left out. Raises OSError."""
     try:
         return _read_manifest(storage, output_path, includes_inputs=False)
@@ -78,7 +78,7 @@ def find_output_manifest(storage: Storage, output_path: str) -> OutputManifest |
 
 
 @translate_storage_errors()
-def read_output_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
+def read_output_manifest(storage: FileTree, output_path: str) -> OutputManifest | None:
     """Return None if output_path has no _manifest.json, or one that another program wrote.
 
     Raises CorruptRecordError or FormatVersionError for a Partita manifest that cannot be used.
@@ -87,7 +87,7 @@ def read_output_manifest(storage: Storage, output_path: str) -> OutputManifest |
 
 
 @translate_storage_errors()
-def read_output_head(storage: Storage, output_path: str) -> str:
+def read_output_head(storage: FileTree, output_path: str) -> str:
     with suppress(PermissionError):  # The check of the output path reports it.
         storage.revalidate(output_path)
         if header := find_manifest_header(storage, output_path):
@@ -96,14 +96,14 @@ def read_output_head(storage: Storage, output_path: str) -> str:
 
 
 @translate_storage_errors()
-def find_output_write(storage: Storage, output_path: str, job_id: str) -> AppliedWrite | None:
+def find_output_write(storage: FileTree, output_path: str, job_id: str) -> AppliedWrite | None:
     manifest = find_current_manifest(storage, output_path)
     if manifest is None or (identity := parse_writes(manifest).get(job_id)) is None:
         return None
     return AppliedWrite(identity, manifest if manifest.job_id == job_id else None, committed_by=manifest.created_at)
 
 
-def find_current_manifest(storage: Storage, output_path: str) -> OutputManifest | None:
+def find_current_manifest(storage: FileTree, output_path: str) -> OutputManifest | None:
     """Like find_output_manifest, but bypasses a cached entry of the output."""
     try:
         storage.revalidate(output_path)
@@ -120,7 +120,7 @@ def parse_writes(manifest: OutputManifest) -> dict[str, WriteIdentity]:
     return {job_id: WriteIdentity.parse_text(text) for job_id, text in texts.items()}
 
 
-def _read_manifest(storage: Storage, output_path: str, includes_inputs: bool) -> OutputManifest | None:
+def _read_manifest(storage: FileTree, output_path: str, includes_inputs: bool) -> OutputManifest | None:
     path = posixpath.join(output_path, OUTPUT_MANIFEST_NAME)
     try:
         data = storage.read_file(path)

@@ -18,6 +18,7 @@ from partita.files.posix.directories import hold_listing
 from partita.files.posix.file_systems import is_fuse_directory, is_on_network_mount
 from partita.files.posix.real_paths import resolve_real_path
 from partita.files.posix.revalidation import confirm_absence, is_absent_on_fuse, revalidate_path
+from partita.model.paths import join_path
 from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.file_modes import StorageWriters
 from partita.storage.interface import FileInfo, Item, Result
@@ -49,7 +50,7 @@ class PosixStorage:
         return os.path.join(self.directory, path)
 
     def get_real_path(self, path: str) -> str:
-        return resolve_real_path(self.resolve_path(path))
+        return resolve_real_path(join_path(self.directory, path))
 
     def revalidate(self, path: str) -> None:
         with self._locate(path) as (descriptor, relative_path):
@@ -77,7 +78,7 @@ class PosixStorage:
     @contextmanager
     def open_directory(
         self, path: str, *, follow_symlinks: bool = True, prefetches_entries: bool = False
-    ) -> Iterator["PosixStorage"]:
+    ) -> Iterator[Self]:
         flags = os.O_PATH | os.O_DIRECTORY | (0 if follow_symlinks else os.O_NOFOLLOW)
         is_listed = prefetches_entries and self.may_cache_entries()
         with self._open(path, flags) as descriptor, hold_listing(descriptor) if is_listed else nullcontext():

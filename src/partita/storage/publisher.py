@@ -7,7 +7,7 @@ from typing import Protocol
 
 from partita.model.errors import PlanningError
 from partita.model.job import Failure, Published
-from partita.storage.interface import Storage
+from partita.storage.interface import FileTree
 from partita.storage.reserve import NO_SPACE_ERRNOS
 
 Outcome = Published | Failure
@@ -62,6 +62,6 @@ def poll_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
     return condition()
 
 
-def poll_until_cache_expires(storage: Storage, condition: Callable[[], bool]) -> bool:
+def poll_until_cache_expires(storage: FileTree, condition: Callable[[], bool]) -> bool:
     """Return False only if no cache can be the cause. Revalidation does not reach the cache of a FUSE daemon."""
     return condition() or (storage.may_cache_entries() and poll_until(condition, CACHE_TIMEOUT_SECONDS))

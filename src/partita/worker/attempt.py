@@ -18,6 +18,7 @@ from partita.execution.context import TaskContext
 from partita.execution.exchange.group_result import combine_results
 from partita.execution.runner import execute_task
 from partita.execution.scan.late_writes import CheckBacklog
+from partita.files.s3.client import request_totals
 from partita.model import errors
 from partita.model.assignment import AttemptFailure, FailureKind
 from partita.model.identifiers import fold_case
@@ -181,6 +182,7 @@ class AttemptRunner:
             result.metrics,
             peak_memory_bytes=_read_peak_memory(),
             function_error_count=call_state.nulled_row_count,
+            object_request_count=request_totals.take_count(),
             core_wait_seconds=_read_core_wait_seconds() - initial_wait_seconds,
         )
         return msgspec.structs.replace(result, metrics=metrics, call_counts=call_counts)

@@ -13,7 +13,7 @@ from partita.model.plan import Source
 from partita.model.task import FileSnapshot, FileSplit
 from partita.storage.delta.deletion_vectors import read_deleted_rows
 from partita.storage.interface import translate_storage_errors
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 
 def list_live_positions(split: FileSplit, table_path: str) -> Iterator[np.ndarray]:
@@ -56,7 +56,7 @@ def _read_deleted_rows(file: FileSnapshot, table_path: str) -> np.ndarray:
     if file.table_file is None:
         return np.empty(0, np.int64)
     try:
-        bitmap = read_deleted_rows(PosixStorage(table_path), table_path, file.table_file.deletion_vector)
+        bitmap = read_deleted_rows(open_tree(table_path), table_path, file.table_file.deletion_vector)
     except (ValueError, FileNotFoundError, PermissionError) as error:
         raise InputFileError(f"input file {file.table_file.log_path} of {table_path} is unusable: {error}") from error
     return np.frombuffer(bitmap.to_array(), np.int64)

@@ -17,11 +17,13 @@ from partita.execution.read_errors import repeat_failed_read
 from partita.execution.scan.parquet_file import ParquetFile
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.read_cache import CachedFile
-from partita.execution.scan.snapshot import open_unchanged
+from partita.execution.scan.snapshot import open_unchanged, translate_input_errors
 from partita.files.interface import FileReader
 from partita.files.posix.file_systems import is_on_network_mount
+from partita.model import thresholds
 from partita.model.errors import StorageUnavailableError
 from partita.model.identifiers import fold_case
+from partita.model.paths import is_object_url
 from partita.model.task import FileSplit
 
 
@@ -40,6 +42,7 @@ class ParquetInput(ParquetFile):
         self._context = context
         self._cached_file: CachedFile | None = None
         self._is_remote = is_on_network_mount(split.file.path)
+        self.is_object = is_object_url(split.file.path)
         with ExitStack() as own_stack:
             reader, footer = repeat_failed_read(split.file.path, lambda: self._open_file(stack or own_stack))
             if self._is_remote and (directory := context.cache_directory):
@@ -49,6 +52,12 @@ class ParquetInput(ParquetFile):
         nodes = [node for node in footer.parse_schema().root.children if fold_case(node.name) in names]
         leaves = [(names[fold_case(node.name)], index) for node in nodes for index in node.leaf_indexes]
         super().__init__(split, footer, leaves, context)
+
+    def list_sparse_chunks(self, row_group_index: int, row_indexes: np.ndarray) -> list[ColumnChunk]:
+        """In an object, each page costs a request for its header and one for its values."""
+        chunks = super().list_sparse_chunks(row_group_index, row_indexes)
+        min_bytes = 2 * len(row_indexes) * thresholds.MAX_OBJECT_READ_GAP_BYTES
+        return [c for c in chunks if c.has_offset_index and c.end - c.start > min_bytes] if self.is_object else chunks
 
     def select_pages(self, row_group_index: int, chunk: ColumnChunk, row_indexes: np.ndarray) -> PageSelection | None:
         """A file that is not kept open is opened once for all page headers."""
@@ -89,7 +98,13 @@ class ParquetInput(ParquetFile):
         return content
 
     def read_stored_range(self, start: int, end: int) -> pa.Buffer:
-        """Bypasses the read-ahead and the read cache."""
+        """Bypasses the read-ahead and the read cache. An object has its own windows, for DuckDB's many small reads."""
+        if self.is_object:
+            path, version = self.split.file.path, self.split.file.version
+            with translate_input_errors(path, self._context):
+                content = read_range(self._read_ahead.get_object_reader(path, version).fill_pages, start, end)
+            self._record_read(len(content))
+            return content
         return self._read_uncached_pages(start, end, allocate_pages(start, end))
 
     def _read_with_retries(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
@@ -102,6 +117,9 @@ class ParquetInput(ParquetFile):
             with ExitStack() as stack:
                 return read_range(self._open_file(stack)[0].fill_pages, start, end, pages)
         except OSError as error:
+            if self.is_object:  # No request preceded this one, so the object may be missing or denied.
+                with translate_input_errors(self.split.file.path, self._context):
+                    raise
             self.reader = None  # A mount may fail all its later reads.
             raise StorageUnavailableError(f"input file {self.split.file.path} is unreadable: {error}") from error
 

@@ -1,6 +1,7 @@
 """Serves a task's reads of Parquet input, and reads the following ranges on threads while the task computes."""
 
 import bisect
+import functools
 import itertools
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Hashable, Iterable, Sequence
@@ -13,6 +14,7 @@ import pyarrow as pa
 
 from partita.execution.context import TaskContext
 from partita.execution.direct_io import allocate_pages
+from partita.files.s3.reader import S3Reader
 from partita.model import thresholds
 
 _MAX_REQUESTED_BYTES = 32 << 20
@@ -22,6 +24,9 @@ _read_pool = ThreadPoolExecutor(8, "input-read")  # Starts its threads on first 
 
 
 class RandomAccessFile(Protocol):
+    is_object: bool
+    """Whether each read is a request to an object store."""
+
     def read_pages(self, start: int, end: int, pages: pa.Buffer) -> pa.Buffer:
         """Reads a byte range into the result of allocate_pages, on any thread."""
 
@@ -61,12 +66,18 @@ class ReadAhead:
         self._used_bytes = 0
         self._used_tags: set[Hashable] = {None}
         self._recent_reads: deque[tuple[RandomAccessFile, int, pa.Buffer]] = deque(maxlen=3)
+        self.get_object_reader = functools.lru_cache(maxsize=1)(S3Reader)
+        """For reads that must not share the scheduled buffers."""
 
     def schedule_streams(
         self, file: RandomAccessFile, streams: Iterable[Sequence[range]], tag: Hashable = None
     ) -> None:
         """Appends streams that will be read side by side. Those with a tag wait until a range with that tag is read."""
         for block in sorted(_build_blocks(file, streams, tag), key=attrgetter("progress")):
+            last = self._schedule[-1] if file.is_object and self._schedule else None
+            if last and (last.file, last.tag, last.is_requested) == (file, tag, False) and _can_extend(last, block):
+                last.end = block.end  # Small row groups share a request.
+                continue
             block.index = len(self._schedule)
             self._schedule.append(block)
             bisect.insort(self._blocks_by_file[file], block, key=attrgetter("start"))
@@ -92,6 +103,7 @@ class ReadAhead:
         self._discard_requests(list(self._requests))
         self._used_blocks.clear()
         self._recent_reads.clear()
+        self.get_object_reader.cache_clear()
         self._schedule.clear()
         self._blocks_by_file.clear()
 
@@ -155,6 +167,7 @@ class ReadAhead:
 def _build_blocks(file: RandomAccessFile, streams: Iterable[Sequence[range]], tag: Hashable) -> list[_Block]:
     """Cuts the ranges at multiples of READ_BLOCK_BYTES, and merges neighbours between those."""
     block_bytes, pieces = thresholds.READ_BLOCK_BYTES, []
+    gap_bytes = thresholds.MAX_OBJECT_READ_GAP_BYTES if file.is_object else thresholds.MAX_READ_GAP_BYTES
     for ranges in streams:
         for byte_range in filter(None, ranges):
             cuts = range((byte_range.start // block_bytes + 1) * block_bytes, byte_range.stop, block_bytes)
@@ -162,11 +175,16 @@ def _build_blocks(file: RandomAccessFile, streams: Iterable[Sequence[range]], ta
                 pieces.append((start, end, (start - ranges[0].start) / (ranges[-1].stop - ranges[0].start)))
     blocks: list[_Block] = []
     for start, end, progress in sorted(pieces):
-        if blocks and start - blocks[-1].end <= thresholds.MAX_READ_GAP_BYTES and start % block_bytes:
+        if blocks and start - blocks[-1].end <= gap_bytes and start % block_bytes:
             blocks[-1].end = max(blocks[-1].end, end)
         else:
             blocks.append(_Block(file, start, end, progress, tag))
     return blocks
+
+
+def _can_extend(first: _Block, second: _Block) -> bool:
+    is_near = 0 <= second.start - first.end <= thresholds.MAX_OBJECT_READ_GAP_BYTES
+    return is_near and second.end - first.start <= thresholds.READ_BLOCK_BYTES
 
 
 def join_buffers(buffers: list[pa.Buffer]) -> pa.Buffer:

@@ -34,6 +34,7 @@ from partita.sources.versions import check_listed_version, read_metadata
 from partita.storage.delta.kept_files import confirm_files
 from partita.storage.posix import PosixStorage
 from partita.storage.state.file_catalog import CatalogEntry, compute_catalog_key, encode_block, search_catalogs
+from partita.storage.trees import open_tree
 
 
 def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> TaskResult:
@@ -85,7 +86,7 @@ class _SnapshotBuilder:
         """A defect is only a suspicion, because the version may not keep the file. The driver checks it again."""
         files, checked_at = [file.table_file for file in self._task.files if file.table_file], int(time.time())
         self._context.counters.files_opened += len(files)
-        results = confirm_files(PosixStorage(self._source.description), files)
+        results = confirm_files(open_tree(self._source.description), files)
         row_groups = RowGroups.pack([], [])
         return tuple(
             FileSnapshot(file.path, 0, "", "", row_groups, checked_at=checked_at if is_intact else 0)
@@ -149,6 +150,7 @@ class _SnapshotBuilder:
         with open_session(self._plan, self._context) as session, ExitStack() as stack:
             checker = ContentChecker(session.get_cursor("scan").connection, self._source, self._context, stack)
             for entry in entries:
+                session.object_files.pin_version(entry.path, entry.version)
                 with self._collect_defects(entry.path):
                     if entry.schema_hash:
                         checker.check_parquet_file(entry.path, entry.schema_hash)

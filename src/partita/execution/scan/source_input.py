@@ -353,6 +353,8 @@ class SourceRelation:
 
     def _open_text(self, splits: Sequence[FileSplit]) -> None:
         verify_unchanged([(split.file.path, split.file.version) for split in splits], self._context)
+        for split in splits:
+            self._session.object_files.pin_version(split.file.path, split.file.version)
         self._context.counters.input_bytes += sum(split.file.size_bytes for split in splits)
         self._context.counters.files_opened += len(splits)
 

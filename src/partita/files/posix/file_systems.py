@@ -6,6 +6,8 @@ import re
 from pathlib import Path
 from typing import NamedTuple
 
+from partita.model.paths import is_object_url
+
 _OCTAL_ESCAPE = re.compile(rb"\\([0-7]{3})")
 _LOCAL_FILE_SYSTEMS = frozenset({"btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"})
 _NON_ATOMIC_FILE_SYSTEMS = frozenset({"gcsfuse", "geesefs", "goofys", "rclone", "s3fs", "seaweedfs"})
@@ -26,8 +28,8 @@ class Mount(NamedTuple):
 
 
 def is_on_network_mount(path: str) -> bool:
-    """An unknown file system counts as a network mount. The result is that of the parent directory, and is cached."""
-    return _is_network_directory(os.path.dirname(path))
+    """An unknown file system and an object store count too. The result is that of the parent, and is cached."""
+    return is_object_url(path) or _is_network_directory(os.path.dirname(path))
 
 
 @functools.lru_cache(maxsize=1024)

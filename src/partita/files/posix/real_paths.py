@@ -3,6 +3,8 @@
 import errno
 import os
 
+from partita.model.paths import is_object_url, normalize_path
+
 OUTAGE_ERRNOS = (errno.EIO, errno.ENXIO, errno.ENOTCONN, errno.ECONNABORTED, errno.ESTALE, errno.ETIMEDOUT)
 """These say nothing about the path, so they must not refuse a job."""
 
@@ -19,6 +21,8 @@ def read_file_mode(path: str, *, dir_fd: int | None = None, follow_symlinks: boo
 
 def resolve_real_path(path: str) -> str:
     """Like os.path.realpath, accepts an absent or inaccessible path. Raises OSError during an outage."""
+    if is_object_url(path):
+        return normalize_path(path)
     parent, name = os.path.split(path)
     try:
         return os.path.realpath(path, strict=True)

@@ -65,6 +65,7 @@ def build_job_status(run: JobRun, state: JobState, now: float) -> JobStatus:
         },
         files_created=metrics.files_created,
         files_opened=metrics.files_opened,
+        object_request_count=metrics.object_request_count,
         peak_task_memory_bytes=metrics.peak_memory_bytes,
         cpu_seconds=metrics.cpu_seconds,
         function_error_count=metrics.function_error_count,

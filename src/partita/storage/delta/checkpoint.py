@@ -16,7 +16,7 @@ from partita.model import thresholds
 from partita.storage.delta import log
 from partita.storage.delta.log_check import check_log, matches_replay
 from partita.storage.delta.snapshot import DamagedLogError, read_snapshot
-from partita.storage.interface import Storage
+from partita.storage.interface import FileTree, Storage
 from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.posix import PosixStorage
 
@@ -26,7 +26,9 @@ _DAMAGED_ENTRY_OPTION = "--allow-damaged-entry"
 _logger = logging.getLogger(__name__)
 
 
-def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, umask: int, is_full_refresh: bool) -> None:
+def write_checkpoint_if_due(
+    storage: FileTree, table_path: str, version: int, umask: int, is_full_refresh: bool
+) -> None:
     """The version is already committed, so a failure is only logged.
 
     A full refresh may have superseded a damaged entry. Its checkpoint keeps a repair of that entry from adding rows.
@@ -40,7 +42,7 @@ def write_checkpoint_if_due(storage: Storage, table_path: str, version: int, uma
 
 
 def run_checkpoint_process(
-    storage: Storage, table_path: str, version: int, umask: int, *, allows_damaged_entry: bool = False
+    storage: FileTree, table_path: str, version: int, umask: int, *, allows_damaged_entry: bool = False
 ) -> None:
     """Raises CalledProcessError and OSError."""
     arguments = [storage.resolve_path(""), table_path, str(version), str(umask)]
@@ -48,7 +50,7 @@ def run_checkpoint_process(
     subprocess.run([sys.executable, "-Pm", __name__, *arguments], capture_output=True, text=True, check=True)
 
 
-def _is_checkpoint_due(storage: Storage, table_path: str, version: int, max_entry_count: int) -> bool:
+def _is_checkpoint_due(storage: FileTree, table_path: str, version: int, max_entry_count: int) -> bool:
     checkpoints = log.list_log(storage, table_path).checkpoints
     if version - max(checkpoints, default=0) >= max_entry_count:
         return True

@@ -11,12 +11,12 @@ import pyarrow.parquet as pq
 
 from partita.storage.delta import log
 from partita.storage.delta.actions import decode_statistics
-from partita.storage.interface import Storage, read_if_present
+from partita.storage.interface import FileTree, read_if_present
 
 _COLUMN_STATISTICS = ("minValues", "maxValues", "nullCount")
 
 
-def find_checkpoint_damage(table: Storage, max_version: int) -> list[str]:
+def find_checkpoint_damage(table: FileTree, max_version: int) -> list[str]:
     """Verify all page checksums of the last checkpoint, and compare its statistics with the entries that remain."""
     listing = log.list_log(table, "")
     version = log.find_checkpoint_version(table, listing, max_version)

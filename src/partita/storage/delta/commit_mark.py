@@ -5,7 +5,7 @@ import sys
 from contextlib import suppress
 
 from partita.storage.delta import log
-from partita.storage.interface import Storage, is_present, list_if_present
+from partita.storage.interface import FileTree, is_present, list_if_present
 from partita.storage.output_manifest import find_manifest_header
 from partita.storage.reserve import ignore_full_storage
 
@@ -13,7 +13,7 @@ COMMIT_MARK_NAME = "_committed"
 _FIRST_MARKED_FORMAT = 5
 
 
-def mark_committed(table: Storage, directory: str, umask: int) -> None:
+def mark_committed(table: FileTree, directory: str, umask: int) -> None:
     """Call once the log entry of the version in directory is durable. Full storage must not delay the outcome."""
     with ignore_full_storage(), suppress(PermissionError, FileNotFoundError, NotADirectoryError):
         table.create_empty_file(path := f"{directory}/{COMMIT_MARK_NAME}")
@@ -21,14 +21,14 @@ def mark_committed(table: Storage, directory: str, umask: int) -> None:
         table.sync_directory(directory)
 
 
-def has_commit_mark(storage: Storage, directory: str) -> bool:
+def has_commit_mark(storage: FileTree, directory: str) -> bool:
     with suppress(PermissionError, NotADirectoryError):
         return is_present(storage, f"{directory}/{COMMIT_MARK_NAME}")
     return False
 
 
 def find_later_commit(
-    storage: Storage, table_path: str, min_version: int, ignored_job_id: str
+    storage: FileTree, table_path: str, min_version: int, ignored_job_id: str
 ) -> tuple[int, str] | None:
     """Return the last version, at least min_version, that may have been committed, and what to say if it has no entry.
 

@@ -11,7 +11,7 @@ from pyroaring import BitMap64
 
 from partita.model.table import DeletionVector
 from partita.storage.delta.log import resolve_log_path
-from partita.storage.interface import Storage
+from partita.storage.interface import FileTree
 
 FILE_HEADER = b"\x01"
 _BITMAP_MAGIC = struct.pack("<I", 1681511377)
@@ -55,17 +55,17 @@ def get_vector_path(table_path: str, vector: DeletionVector) -> str | None:
     return "/".join(filter(None, (table_path, location[:-_ENCODED_UUID_LENGTH], name)))
 
 
-def read_deleted_rows(storage: Storage, table_path: str, vector: DeletionVector | None) -> BitMap64:
+def read_deleted_rows(storage: FileTree, table_path: str, vector: DeletionVector | None) -> BitMap64:
     """Return row indexes in the data file. Raises ValueError if the vector is damaged."""
     return read_vector_file(storage, table_path, [vector])[0] if vector else BitMap64()
 
 
-def read_vector_file(storage: Storage, table_path: str, vectors: Sequence[DeletionVector]) -> list[BitMap64]:
+def read_vector_file(storage: FileTree, table_path: str, vectors: Sequence[DeletionVector]) -> list[BitMap64]:
     """Like read_deleted_rows, with one read for all vectors. They must have the same path_or_inline_dv."""
     return list(map(_decode_vector, vectors, read_serialized_bitmaps(storage, table_path, vectors)))
 
 
-def read_serialized_bitmaps(storage: Storage, table_path: str, vectors: Sequence[DeletionVector]) -> list[bytes]:
+def read_serialized_bitmaps(storage: FileTree, table_path: str, vectors: Sequence[DeletionVector]) -> list[bytes]:
     """vectors must have the same path_or_inline_dv. Raises ValueError if a checksum does not match."""
     if (path := get_vector_path(table_path, vectors[0])) is None:
         return [_decode_z85(vector.path_or_inline_dv)[: vector.size_in_bytes] for vector in vectors]

@@ -10,7 +10,7 @@ from partita.model.errors import UsageError
 from partita.model.job import AppliedWrite, JobSpec, OutputManifest, WriteIdentity
 from partita.storage.delta import log
 from partita.storage.delta.snapshot import TableSnapshot, read_latest_snapshot
-from partita.storage.interface import Storage, list_if_present, translate_storage_errors
+from partita.storage.interface import FileTree, list_if_present, translate_storage_errors
 from partita.storage.output_manifest import find_manifest_header, find_output_manifest, parse_writes
 
 _PREFIX = "partita/"
@@ -22,7 +22,7 @@ def format_write_id(spec: JobSpec) -> str:
 
 
 @translate_storage_errors()
-def find_applied_write(storage: Storage, table_path: str, job_id: str) -> AppliedWrite | None:
+def find_applied_write(storage: FileTree, table_path: str, job_id: str) -> AppliedWrite | None:
     """Raises UsageError if the table has files of the job, but no longer shows whether they were committed."""
     # The job may have to finish its commit. If it runs again instead, its planner reports a lost entry.
     if (snapshot := read_latest_snapshot(storage, table_path, includes_files=False, ignored_job_id=job_id)) is None:
@@ -56,14 +56,14 @@ def _parse_transactions(snapshot: TableSnapshot) -> dict[int, tuple[str, WriteId
     return writes
 
 
-def _read_marker(storage: Storage, table_path: str, version: int) -> log.CommitMarker | None:
+def _read_marker(storage: FileTree, table_path: str, version: int) -> log.CommitMarker | None:
     with suppress(FileNotFoundError):  # The entry has just expired.
         return log.read_commit_marker(storage, table_path, version)
     return None
 
 
 def _find_unlogged_write(
-    storage: Storage, table_path: str, job_id: str, versions: set[int], logged_versions: list[int]
+    storage: FileTree, table_path: str, job_id: str, versions: set[int], logged_versions: list[int]
 ) -> AppliedWrite | None:
     """Search the directories of versions, whose writers the log does not name. A job that lost may have left one."""
     names = list_if_present(storage, posixpath.join(table_path, log.DATA_DIRECTORY))
@@ -87,7 +87,7 @@ def _find_unlogged_write(
 
 
 def _describe_write(
-    storage: Storage, table_path: str, job_id: str, version: int, identity: WriteIdentity
+    storage: FileTree, table_path: str, job_id: str, version: int, identity: WriteIdentity
 ) -> AppliedWrite:
     if manifest := _find_manifest(storage, table_path, job_id, version, identity):
         return AppliedWrite(identity, manifest, version)
@@ -100,7 +100,7 @@ def _describe_write(
 
 
 def _find_manifest(
-    storage: Storage, table_path: str, job_id: str, version: int, identity: WriteIdentity
+    storage: FileTree, table_path: str, job_id: str, version: int, identity: WriteIdentity
 ) -> OutputManifest | None:
     with suppress(FileNotFoundError):
         return log.read_version_manifest(storage, table_path, version)

@@ -16,7 +16,7 @@ from partita.model.table import DeletionVector, TableFile
 from partita.storage.delta.deletion_vectors import get_vector_path, read_serialized_bitmaps
 from partita.storage.delta.file_suffix import parse_file_suffix
 from partita.storage.delta.log import resolve_log_path
-from partita.storage.interface import Storage
+from partita.storage.interface import FileTree, Storage
 from partita.storage.records import read_unless_lost
 
 _MAGIC = b"PAR1"
@@ -26,7 +26,7 @@ _TAIL_BYTES = 16 << 10
 _Reader = Callable[[], bytes]
 
 
-def confirm_files(table: Storage, files: Sequence[TableFile]) -> list[bool]:
+def confirm_files(table: FileTree, files: Sequence[TableFile]) -> list[bool]:
     """Return whether each file and its deletion vector are intact. False proves nothing, because errors cause it."""
 
     def is_suspect(read_intact_bytes: _Reader) -> bool:
@@ -48,7 +48,7 @@ def confirm_files(table: Storage, files: Sequence[TableFile]) -> list[bool]:
 
 
 def find_damaged_files(
-    table: Storage, job_directory: Storage, files: Sequence[TableFile], vectors: Iterable[DeletionVector]
+    table: FileTree, job_directory: Storage, files: Sequence[TableFile], vectors: Iterable[DeletionVector]
 ) -> list[str]:
     """Return the paths of the files that are missing, unreadable, or have another size, footer or vector checksum.
 
@@ -69,7 +69,7 @@ def find_damaged_files(
 
 
 def _select_failures(
-    table: Storage, files: Sequence[TableFile], vectors: Iterable[DeletionVector], fails: Callable[[_Reader], bool]
+    table: FileTree, files: Sequence[TableFile], vectors: Iterable[DeletionVector], fails: Callable[[_Reader], bool]
 ) -> tuple[list[str], list[DeletionVector]]:
     """Return the log paths of the data files whose reader fails, and one vector of each such vector file."""
     groups = defaultdict(list)
@@ -84,9 +84,9 @@ def _select_failures(
     return [file.log_path for file in itertools.compress(files, results)], list(filter(None, failed_vectors))
 
 
-def _read_trailer(table: Storage, file: TableFile) -> bytes:
+def _read_trailer(table: FileTree, file: TableFile) -> bytes:
     """Raises ValueError unless the file has its size and ends in a Parquet footer with the hash in its name, if any."""
-    path = resolve_log_path(".", file.log_path).removeprefix("./")
+    path = resolve_log_path(root := table.resolve_path("").rstrip("/"), file.log_path).removeprefix(f"{root}/")
     expected_hash = parse_file_suffix(file.log_path).footer_hash
 
     def read_tail(byte_count: int) -> bytes:

@@ -14,7 +14,8 @@ import xxhash
 
 from partita.model.errors import CorruptRecordError, FormatVersionError, UnsupportedQueryError
 from partita.model.job import OutputManifest
-from partita.storage.interface import Storage, is_present, list_if_present
+from partita.model.paths import S3_PREFIX, is_object_url
+from partita.storage.interface import FileTree, is_present, list_if_present
 from partita.storage.output_manifest import find_output_manifest, read_output_manifest
 
 LOG_DIRECTORY = "_delta_log"
@@ -79,11 +80,13 @@ def decode_log_path(log_path: str) -> str:
 
 def resolve_log_path(table_path: str, log_path: str) -> str:
     """Return the absolute path of a URI in the log."""
-    if re.match(r"(?!file:)[a-z][a-z0-9+.-]*:/", log_path):
+    path, is_in_bucket = decode_log_path(log_path), is_object_url(table_path)
+    if is_in_bucket and log_path.startswith(S3_PREFIX):
+        return path
+    if re.match(r"(?!file:)[a-z][a-z0-9+.-]*:/", log_path) or (is_in_bucket and path.startswith("/")):
         raise UnsupportedQueryError(
-            f"The file {log_path} of the table {table_path}", "tasks read a mounted file system", "copy the table"
+            f"The file {log_path} of the table {table_path}", "it is in another kind of storage", "copy the table"
         )
-    path = decode_log_path(log_path)
     return path if path.startswith("/") else f"{table_path}/{path}"
 
 
@@ -91,12 +94,12 @@ def compute_entry_hash(entry: bytes) -> str:
     return xxhash.xxh3_128_hexdigest(entry)
 
 
-def read_entry_hash(storage: Storage, table_path: str, version: int) -> str:
+def read_entry_hash(storage: FileTree, table_path: str, version: int) -> str:
     storage.revalidate(get_entry_path(table_path, version))
     return compute_entry_hash(_read_entry(storage, table_path, version))
 
 
-def list_log(storage: Storage, table_path: str) -> LogListing:
+def list_log(storage: FileTree, table_path: str) -> LogListing:
     """A cached listing may lack the last files."""
     names: list[str] = []
     with suppress(NotADirectoryError):
@@ -111,13 +114,13 @@ def list_log(storage: Storage, table_path: str) -> LogListing:
     )
 
 
-def find_checkpoint_version(table: Storage, listing: LogListing, max_version: int) -> int:
+def find_checkpoint_version(table: FileTree, listing: LogListing, max_version: int) -> int:
     """Return -1 if there is no checkpoint. Power loss leaves an empty file if its writer does not fsync."""
     versions = sorted((version for version in listing.checkpoints if version <= max_version), reverse=True)
     return next((v for v in versions if all(table.get_info(path).size_bytes for path in listing.checkpoints[v])), -1)
 
 
-def list_versions(storage: Storage, table_path: str) -> list[int]:
+def list_versions(storage: FileTree, table_path: str) -> list[int]:
     """Return the versions that have an entry, in ascending order. The latest may have only a checkpoint."""
     versions, checkpoints = listing = list_log(storage, table_path)
     if max(checkpoints, default=-1) > (last_entry_version := max(versions, default=-1)):
@@ -129,12 +132,12 @@ def list_versions(storage: Storage, table_path: str) -> list[int]:
     return versions
 
 
-def read_entry_start(storage: Storage, table_path: str, version: int) -> bytes:
+def read_entry_start(storage: FileTree, table_path: str, version: int) -> bytes:
     """It has the commit's time or id, or else the unique name of a data file."""
     return _read_entry(storage, table_path, version, _MAX_COMMIT_INFO_BYTES)
 
 
-def read_commit_marker(storage: Storage, table_path: str, version: int) -> CommitMarker | None:
+def read_commit_marker(storage: FileTree, table_path: str, version: int) -> CommitMarker | None:
     """Return None if another program wrote the entry. Raises FileNotFoundError if there is no such version."""
     first_line = read_entry_start(storage, table_path, version).partition(b"\n")[0]
     with suppress(msgspec.DecodeError, KeyError, TypeError):
@@ -142,7 +145,7 @@ def read_commit_marker(storage: Storage, table_path: str, version: int) -> Commi
     return None
 
 
-def read_version_manifest(storage: Storage, table_path: str, version: int) -> OutputManifest | None:
+def read_version_manifest(storage: FileTree, table_path: str, version: int) -> OutputManifest | None:
     """Return None if another program wrote the version, or if its manifest is missing or unusable."""
     if (marker := read_commit_marker(storage, table_path, version)) is None:
         return None
@@ -152,7 +155,7 @@ def read_version_manifest(storage: Storage, table_path: str, version: int) -> Ou
     return None
 
 
-def find_refresh_manifest(storage: Storage, table_path: str, last_version: int) -> OutputManifest | None:
+def find_refresh_manifest(storage: FileTree, table_path: str, last_version: int) -> OutputManifest | None:
     """Return that of the last version that Partita wrote in full. Appends and other programs may have followed it."""
     for version in reversed(list_versions(storage, table_path)):
         manifest = read_version_manifest(storage, table_path, version) if version <= last_version else None
@@ -161,7 +164,7 @@ def find_refresh_manifest(storage: Storage, table_path: str, last_version: int) 
     return None
 
 
-def find_owner(storage: Storage, table_path: str, last_version: int) -> str:
+def find_owner(storage: FileTree, table_path: str, last_version: int) -> str:
     """Return the user of the last version that Partita wrote, or "" if there is none."""
     if marker := read_commit_marker(storage, table_path, last_version):
         return marker.user
@@ -176,7 +179,7 @@ def find_owner(storage: Storage, table_path: str, last_version: int) -> str:
     return ""
 
 
-def _read_entry(storage: Storage, table_path: str, version: int, max_bytes: int = sys.maxsize) -> bytes:
+def _read_entry(storage: FileTree, table_path: str, version: int, max_bytes: int = sys.maxsize) -> bytes:
     """If another program has removed the entry, the version's checkpoint identifies it instead."""
     try:
         return storage.read_file(get_entry_path(table_path, version), 0, max_bytes)

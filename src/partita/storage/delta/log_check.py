@@ -10,7 +10,7 @@ from partita.model.table import HIDDEN_COLUMN_PREFIX, TableFile
 from partita.storage.delta import log
 from partita.storage.delta.commit_mark import has_commit_mark
 from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, identify_vector, read_snapshot
-from partita.storage.interface import Storage, list_if_present, read_if_present
+from partita.storage.interface import FileTree, list_if_present, read_if_present
 from partita.storage.output_manifest import find_output_manifest
 
 _REWRITE_REMEDY = (
@@ -29,13 +29,13 @@ class _Damage(NamedTuple):
     remedy: str = _REWRITE_REMEDY
 
 
-def find_log_damage(table: Storage, snapshot: TableSnapshot) -> list[str]:
+def find_log_damage(table: FileTree, snapshot: TableSnapshot) -> list[str]:
     """Return a description of each damaged file of the log. Raises OSError."""
     return [damage.description for damage in _list_damage(table, snapshot, 0)]
 
 
 def check_log(
-    table: Storage,
+    table: FileTree,
     snapshot: TableSnapshot,
     first_needed_version: int,
     *,
@@ -62,7 +62,7 @@ def check_log(
         raise DamagedLogError(f"the log of {snapshot.path} is damaged: {damage.description}. {damage.remedy}{notice}")
 
 
-def list_hidden_files(table: Storage, snapshot: TableSnapshot) -> Iterator[TableFile]:
+def list_hidden_files(table: FileTree, snapshot: TableSnapshot) -> Iterator[TableFile]:
     """Yield the data files that the repair of a damaged entry could add to snapshot. They count no rows."""
     live_paths = {file.log_path for file in snapshot.files}
     for version, commit_id in _list_damaged_commits(table, snapshot, 0):
@@ -72,22 +72,22 @@ def list_hidden_files(table: Storage, snapshot: TableSnapshot) -> Iterator[Table
                 yield TableFile(path, file.size_bytes, 0)
 
 
-def _is_rewrite(table: Storage, version: int) -> bool:
+def _is_rewrite(table: FileTree, version: int) -> bool:
     manifest = log.read_version_manifest(table, "", version)
     return bool(manifest and manifest.table and manifest.table.change.operation == "rewrite")
 
 
-def _list_damage(table: Storage, snapshot: TableSnapshot, first_version: int) -> list[_Damage]:
+def _list_damage(table: FileTree, snapshot: TableSnapshot, first_version: int) -> list[_Damage]:
     entries = _check_entries(table, snapshot, first_version)
     return [*entries, *_check_columns(table, snapshot), *_check_checkpoint(table, snapshot)]
 
 
-def _check_entries(table: Storage, snapshot: TableSnapshot, first_version: int) -> Iterator[_Damage]:
+def _check_entries(table: FileTree, snapshot: TableSnapshot, first_version: int) -> Iterator[_Damage]:
     for version, _ in _list_damaged_commits(table, snapshot, first_version):
         yield _Damage(version, f"{log.get_entry_path('', version)}: does not match the manifest of its commit")
 
 
-def _list_damaged_commits(table: Storage, snapshot: TableSnapshot, first_version: int) -> list[tuple[int, str]]:
+def _list_damaged_commits(table: FileTree, snapshot: TableSnapshot, first_version: int) -> list[tuple[int, str]]:
     def is_damaged(directory: tuple[int, str]) -> bool:
         """The commit id is also in the paths of the entry's files, so damage to its marker does not hide it."""
         version, commit_id = directory
@@ -104,7 +104,7 @@ def _list_damaged_commits(table: Storage, snapshot: TableSnapshot, first_version
     return list(itertools.compress(directories, table.run_parallel(is_damaged, directories)))
 
 
-def _check_columns(table: Storage, snapshot: TableSnapshot) -> Iterator[_Damage]:
+def _check_columns(table: FileTree, snapshot: TableSnapshot) -> Iterator[_Damage]:
     """Vacuum may have removed the manifest of the version that defined the schema."""
     if manifest := log.read_version_manifest(table, "", snapshot.version):
         names = {column.name for column in manifest.columns if not column.name.startswith(HIDDEN_COLUMN_PREFIX)}
@@ -112,7 +112,7 @@ def _check_columns(table: Storage, snapshot: TableSnapshot) -> Iterator[_Damage]
             yield _Damage(snapshot.version, f"{log.LOG_DIRECTORY}: its schema lacks the column {min(absent_names)}")
 
 
-def _check_checkpoint(table: Storage, snapshot: TableSnapshot) -> Iterator[_Damage]:
+def _check_checkpoint(table: FileTree, snapshot: TableSnapshot) -> Iterator[_Damage]:
     """A checkpoint has no checksum, so it is compared with the entries that it summarizes, while they exist.
 
     The replay starts at the previous checkpoint. That may be the damaged one, so a second replay starts before it.

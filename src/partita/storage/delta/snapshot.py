@@ -11,12 +11,14 @@ from urllib.parse import unquote
 
 from msgspec.structs import replace
 
+from partita.files.streams import open_stream
 from partita.model.errors import PlanningError
+from partita.model.paths import normalize_path
 from partita.model.table import DeletionVector, TableFile
 from partita.storage.delta import log
 from partita.storage.delta.actions import Json, LogFileContent, check_schema, decode_checkpoint, decode_entry
 from partita.storage.delta.commit_mark import find_later_commit
-from partita.storage.interface import Storage, read_if_present, translate_storage_errors
+from partita.storage.interface import FileTree, read_if_present, translate_storage_errors
 from partita.storage.publisher import poll_until_cache_expires
 
 TXN_TIMESTAMP_MILLISECONDS = 253_402_214_400_000
@@ -58,18 +60,18 @@ class TableSnapshot:
 
 @translate_storage_errors()
 def read_latest_snapshot(
-    storage: Storage, table_path: str, *, includes_files: bool = True, ignored_job_id: str = ""
+    storage: FileTree, table_path: str, *, includes_files: bool = True, ignored_job_id: str = ""
 ) -> TableSnapshot | None:
     """Return None if there is no table at the absolute table_path."""
     try:
         versions = list_checked_versions(storage, table_path, ignored_job_id)
         return read_snapshot(storage, table_path, versions[-1], includes_files=includes_files) if versions else None
     except PermissionError as error:
-        path = posixpath.normpath(storage.resolve_path(table_path))
+        path = normalize_path(storage.resolve_path(table_path))
         raise PlanningError(f"cannot read the table {path}: {error.strerror}") from error
 
 
-def list_checked_versions(storage: Storage, table_path: str, ignored_job_id: str = "") -> list[int]:
+def list_checked_versions(storage: FileTree, table_path: str, ignored_job_id: str = "") -> list[int]:
     """Like log.list_versions, but raises DamagedLogError if the log has lost its last entries."""
     versions = log.list_versions(storage, table_path)
 
@@ -82,13 +84,13 @@ def list_checked_versions(storage: Storage, table_path: str, ignored_job_id: str
         version, problem = commit
         if not poll_until_cache_expires(storage, lambda: has_version(version)):  # The commit may be new.
             raise DamagedLogError(
-                f"the log of {posixpath.normpath(storage.resolve_path(table_path))} is damaged: {problem}"
+                f"the log of {normalize_path(storage.resolve_path(table_path))} is damaged: {problem}"
             )
     return versions
 
 
 def read_snapshot(
-    storage: Storage,
+    storage: FileTree,
     table_path: str,
     version: int,
     *,
@@ -96,7 +98,7 @@ def read_snapshot(
     max_checkpoint_version: int = sys.maxsize,
 ) -> TableSnapshot:
     """Without includes_files, files and entry_hash are empty. Raises DamagedLogError and OSError."""
-    absolute_path = posixpath.normpath(storage.resolve_path(table_path))
+    absolute_path = normalize_path(storage.resolve_path(table_path))
     with storage.open_directory(table_path) as table:  # So that all entries belong to one table.
         try:
             return _replay_log(table, absolute_path, version, includes_files, max_checkpoint_version)
@@ -107,7 +109,7 @@ def read_snapshot(
 
 
 @translate_storage_errors()
-def add_missing_row_counts(storage: Storage, snapshot: TableSnapshot, *, is_required: bool) -> TableSnapshot:
+def add_missing_row_counts(storage: FileTree, snapshot: TableSnapshot, *, is_required: bool) -> TableSnapshot:
     """Reads the footers of the files for which an entry or a checkpoint has no statistics.
 
     Unless is_required, it reads only Partita's files, and the count of a lost one stays 0.
@@ -120,7 +122,8 @@ def add_missing_row_counts(storage: Storage, snapshot: TableSnapshot, *, is_requ
             return file
         path = log.resolve_log_path(snapshot.path, file.log_path)
         try:
-            return replace(file, row_count=pq.read_metadata(path).num_rows)
+            with open_stream(path) as stream:
+                return replace(file, row_count=pq.read_metadata(stream).num_rows)
         except (FileNotFoundError, ValueError) as error:
             if not is_required:
                 return file
@@ -131,7 +134,7 @@ def add_missing_row_counts(storage: Storage, snapshot: TableSnapshot, *, is_requ
 
 
 def _replay_log(
-    table: Storage, table_path: str, version: int, includes_files: bool, max_checkpoint_version: int
+    table: FileTree, table_path: str, version: int, includes_files: bool, max_checkpoint_version: int
 ) -> TableSnapshot:
     def identify_path(log_path: str) -> str:
         return log.decode_log_path(log_path).removeprefix(prefix)
@@ -177,7 +180,7 @@ def _replay_log(
 
 
 def _read_log_files(
-    table: Storage, version: int, includes_files: bool, max_checkpoint_version: int
+    table: FileTree, version: int, includes_files: bool, max_checkpoint_version: int
 ) -> Iterator[LogFileContent]:
     listing = log.list_log(table, "")
     checkpoint_version = log.find_checkpoint_version(table, listing, min(version, max_checkpoint_version))
@@ -197,14 +200,14 @@ def _read_log_files(
                 raise ValueError(f"{error}. Restore the file{f', or {remedy}' if is_redundant else ''}.") from error
 
 
-def _is_redundant_checkpoint(table: Storage, listing: log.LogListing, version: int, path: str) -> bool:
+def _is_redundant_checkpoint(table: FileTree, listing: log.LogListing, version: int, path: str) -> bool:
     first_version = log.find_checkpoint_version(table, listing, version - 1) + 1
     return path in listing.checkpoints.get(version, ()) and set(range(first_version, version + 1)) <= {
         *listing.versions
     }
 
 
-def _decode_log_file(table: Storage, path: str, data: bytes, includes_files: bool) -> Iterator[LogFileContent]:
+def _decode_log_file(table: FileTree, path: str, data: bytes, includes_files: bool) -> Iterator[LogFileContent]:
     try:
         content = (decode_entry if path.endswith(".json") else decode_checkpoint)(data, includes_files)
     except ValueError as error:

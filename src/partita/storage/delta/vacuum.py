@@ -24,7 +24,7 @@ from partita.storage.delta.deletion_vectors import get_vector_path
 from partita.storage.delta.features import check_writable
 from partita.storage.delta.log_check import check_log
 from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, read_latest_snapshot, read_snapshot
-from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
+from partita.storage.interface import FileTree, is_present, list_if_present, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.posix import PosixStorage
 
@@ -67,7 +67,7 @@ def vacuum_table(
         return remove_unneeded_files(table, time.time() - retention_seconds if retention_seconds else math.inf)
 
 
-def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
+def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
     """Retain the version that was current at cutoff_time, and all later ones."""
     table_path = os.path.normpath(table.resolve_path(""))
     # Listed first, so that none belongs to a table that later took this path.
@@ -138,7 +138,7 @@ def remove_unneeded_files(table: Storage, cutoff_time: float) -> VacuumReport:
 
 
 def _find_unreferenced_files(
-    table: Storage, names: Iterable[str], needed_paths: set[str], cutoff_time: float
+    table: FileTree, names: Iterable[str], needed_paths: set[str], cutoff_time: float
 ) -> tuple[str, ...]:
     """Search below names, except in nested tables and behind symbolic links. A newer file may be of a running write."""
 
@@ -159,26 +159,26 @@ def _find_unreferenced_files(
     return tuple(sorted(chain.from_iterable(table.run_parallel(find_paths, list(names)))))
 
 
-def _is_parquet_file(table: Storage, path: str, size_bytes: int) -> bool:
+def _is_parquet_file(table: FileTree, path: str, size_bytes: int) -> bool:
     """Hive writes files without a suffix."""
     with suppress(IsADirectoryError):  # A symbolic link.
         return path.lower().endswith(".parquet") or (size_bytes > 0 and table.read_file(path, 0, 4) == b"PAR1")
     return False
 
 
-def _find_missing_file(table: Storage, snapshot: TableSnapshot) -> str | None:
+def _find_missing_file(table: FileTree, snapshot: TableSnapshot) -> str | None:
     """If a path in the log is damaged, the file at the original path looks unneeded."""
     paths = sorted(path for path in _list_paths(snapshot.path, snapshot.files) if path.startswith(f"{snapshot.path}/"))
     results = table.run_parallel(lambda path: is_present(table, path), paths)
     return next((path for path, is_found in zip(paths, results, strict=True) if not is_found), None)
 
 
-def _is_committed_after(table: Storage, version: int, entry_path: str, cutoff_time: float) -> bool:
+def _is_committed_after(table: FileTree, version: int, entry_path: str, cutoff_time: float) -> bool:
     is_pending = cutoff_time < math.inf and is_present(table, log.get_pending_path(version))
     return is_pending or table.get_info(entry_path).modified_at > cutoff_time
 
 
-def _find_files_of_other_writers(table: Storage, first_version: int, entry_paths: list[str]) -> set[str]:
+def _find_files_of_other_writers(table: FileTree, first_version: int, entry_paths: list[str]) -> set[str]:
     """Return the files in the table that these entries remove, or that the first checkpoint has tombstones for."""
     table_path = os.path.normpath(table.resolve_path(""))
     paths = set()
@@ -207,7 +207,7 @@ def _select_commit_directories(table_path: str, names: Iterable[str], last_versi
     return [f"{table_path}/{log.get_commit_directory(*directory)}" for directory in directories]
 
 
-def _list_names(table: Storage, path: str) -> list[str]:
+def _list_names(table: FileTree, path: str) -> list[str]:
     """Does not follow a symbolic link. A writer that lost removes its directory, or puts a file there."""
     with (
         suppress(FileNotFoundError, NotADirectoryError),
@@ -217,7 +217,7 @@ def _list_names(table: Storage, path: str) -> list[str]:
     return []
 
 
-def _read_removed_files(table: Storage, paths: Iterable[str]) -> Iterator[FileAction]:
+def _read_removed_files(table: FileTree, paths: Iterable[str]) -> Iterator[FileAction]:
     for path in paths:
         yield from decode_removed_files(path, table.read_file(path))
 
@@ -234,7 +234,7 @@ def _list_paths(table_path: str, files: Iterable[TableFile | FileAction]) -> set
     return set(map(os.path.normpath, paths))
 
 
-def _remove_file(table: Storage, path: str) -> int | None:
+def _remove_file(table: FileTree, path: str) -> int | None:
     with suppress(FileNotFoundError):
         size_bytes = table.get_info(path).size_bytes
         table.remove_file(path)

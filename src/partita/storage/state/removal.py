@@ -21,6 +21,7 @@ from partita.storage.state.runs import (
     read_runs,
 )
 from partita.storage.state.store import StateEntry, StateStore
+from partita.storage.trees import select_tree
 
 _PROBED_FILE_COUNT = 32
 
@@ -84,6 +85,6 @@ def _covers_other_files(state: StateStore, run: CachedExchange, listed: ListedFi
     paths = [path for path in sizes if not (listed.table_path and path.startswith(f"{listed.table_path}/"))]
     for path in paths[:: len(paths) // _PROBED_FILE_COUNT + 1]:
         with suppress(FileNotFoundError, NotADirectoryError):
-            if state.storage.get_info(state.storage.get_real_path(path)).size_bytes == sizes[path]:
+            if select_tree(state.storage, path).get_info(state.storage.get_real_path(path)).size_bytes == sizes[path]:
                 return True
     return False

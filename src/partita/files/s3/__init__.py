@@ -1,0 +1,1 @@
+"""The backend for s3:// URLs. obstore is imported at the first request."""

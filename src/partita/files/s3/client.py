@@ -1,0 +1,210 @@
+"""Requests to S3, configured by the AWS_* variables of this process. Each function takes a URL and raises OSError.
+
+PermissionError stands for every refusal that only the user can repair, and EREMOTEIO for throttling and outages. The
+errors of obstore can quote credentials, so only their HTTP status and S3 error code are kept.
+"""
+
+import errno
+import functools
+import os
+import re
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import timedelta
+from typing import TYPE_CHECKING, NamedTuple
+
+from partita.files.interface import VersionMismatchError
+from partita.model.errors import PlanningError
+from partita.model.object_version import ObjectVersion
+from partita.model.paths import S3_PREFIX
+
+if TYPE_CHECKING:
+    from obstore import ObjectMeta
+    from obstore.store import S3Store
+
+LISTING_PAGE_LENGTH = 1000
+PART_BYTES = 16 << 20
+_CONCURRENT_PART_COUNT = 3
+REPLACEMENT_TEXT = "it was replaced by another object"
+_CREDENTIAL_VARIABLES = (
+    *("AWS_ACCESS_KEY_ID", "AWS_SKIP_SIGNATURE", "AWS_WEB_IDENTITY_TOKEN_FILE"),
+    *("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI"),
+)
+_REFUSALS = {
+    "Code>NoSuchBucket<": "the bucket does not exist",
+    "code: 40[13] |Code>(Expired|Invalid)Token<": "access is denied. Check the AWS_* variables and the bucket policy",
+    "redirect without LOCATION|Code>AuthorizationHeaderMalformed<": "the bucket is in another region. Set AWS_REGION",
+    "Code>InvalidObjectState<": "the object is archived. Restore it",
+    "empty path segment|illegal character sequence": "a key has an empty component, '.', '..' or a control character",
+    "InvalidCertificate": "the server's certificate is not trusted",
+}
+"""By a pattern of obstore's message."""
+_CAUSE = re.compile(r"(?<=status code: )\d+|(?<=<Code>)\w+|Connection re\w+|TimedOut|dns error|IncompleteBody")
+
+
+class ObjectInfo(NamedTuple):
+    version: ObjectVersion
+    """Its token is the ETag."""
+    modified_at: int
+    """In whole seconds, because only a listing has more digits."""
+
+
+class RequestTotals:
+    """Of this process. The retries of obstore are not counted."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._count = 0
+
+    def add_requests(self, count: int = 1) -> None:
+        with self._lock:
+            self._count += count
+
+    def take_count(self) -> int:
+        """Returns the number of requests since the previous call."""
+        with self._lock:
+            count, self._count = self._count, 0
+        return count
+
+
+request_totals = RequestTotals()
+_client_process_ids: set[int] = set()
+
+
+def get_endpoint() -> str:
+    """Returns "" for Amazon S3's default."""
+    return next(filter(None, map(os.environ.get, ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"))), "")
+
+
+def read_info(url: str) -> ObjectInfo:
+    with _send_request(url) as (client, key):
+        return _convert_info(client.head(key))
+
+
+def read_range(url: str, version: ObjectVersion, start: int, end: int) -> memoryview:
+    """The range must be inside the object, and not empty. Raises VersionMismatchError."""
+    with _send_request(url) as (client, key):
+        response = client.get(key, options={"range": (start, end), "if_match": f'"{version.token}"'})
+        actual, content = _convert_info(response.meta).version, memoryview(response.bytes())
+    if actual != version:  # A server or a cache may ignore If-Match.
+        raise VersionMismatchError(url, REPLACEMENT_TEXT)
+    if len(content) != end - start:
+        raise OSError(errno.EREMOTEIO, f"the response has {len(content)} bytes, expected {end - start}", url)
+    return content
+
+
+def read_latest(url: str, offset: int = 0, max_bytes: int | None = None) -> bytes:
+    """Reads whichever version the object has. The result is cut short at its end."""
+    with _send_request(url) as (client, key):
+        if max_bytes is None:
+            return bytes(client.get(key).bytes())[offset:]
+        try:
+            return bytes(client.get(key, options={"range": (offset, offset + max_bytes)}).bytes())
+        except Exception as error:
+            if "status code: 416 " not in str(error):
+                raise
+            return b""
+
+
+def list_children(directory_url: str) -> tuple[dict[str, ObjectInfo], list[str]]:
+    """Returns the objects by name, and the names of the common prefixes."""
+    with _send_request(directory_url) as (client, key):
+        result, prefix = client.list_with_delimiter(key), f"{key}/".lstrip("/")
+    request_totals.add_requests((len(result["objects"]) + len(result["common_prefixes"])) // LISTING_PAGE_LENGTH)
+    items = (item for item in result["objects"] if item["path"].startswith(prefix))  # Not the directory's marker.
+    objects = {item["path"][len(prefix) :]: _convert_info(item) for item in items}
+    return objects, [path[len(prefix) :] for path in result["common_prefixes"]]
+
+
+def list_descendants(directory_url: str, previous_name: str = "") -> Iterator[dict[str, ObjectInfo]]:
+    """Yields pages of the objects whose relative keys sort after previous_name. An empty object may be a marker."""
+    with _send_request(directory_url) as (client, key):
+        prefix = f"{key}/".lstrip("/")
+        offset = prefix + previous_name if previous_name else None
+        for index, page in enumerate(client.list(key, offset=offset, chunk_size=LISTING_PAGE_LENGTH)):
+            request_totals.add_requests(min(index, 1))
+            yield {item["path"][len(prefix) :]: _convert_info(item) for item in page}
+
+
+def write_object(url: str, content: bytes | Iterator[bytes], *, is_exclusive: bool = False) -> None:
+    """The object appears whole or not at all. After an error it may exist, or appear at any later time.
+
+    is_exclusive needs bytes. FileExistsError may then be due to this call's own request, or to one that is running.
+    """
+    with _send_request(url) as (client, key):
+        if isinstance(content, bytes):
+            client.put(key, content, mode="create" if is_exclusive else "overwrite", use_multipart=False)
+        else:
+            client.put(key, content, chunk_size=PART_BYTES, max_concurrency=_CONCURRENT_PART_COUNT)
+
+
+def delete_object(url: str) -> None:
+    with _send_request(url) as (client, key):
+        client.delete(key)
+
+
+@contextmanager
+def _send_request(url: str) -> Iterator[tuple["S3Store", str]]:
+    """Yields the client and the key."""
+    bucket, _, key = url.removeprefix(S3_PREFIX).partition("/")
+    if not re.fullmatch(r"[\w.-]+", bucket, re.ASCII):
+        raise PlanningError("an s3:// URL must start with the name of one bucket, without wildcards or credentials")
+    client = _create_client(bucket, os.getpid())
+    from obstore.exceptions import BaseError
+
+    request_totals.add_requests()
+    try:
+        yield client, key.rstrip("/")
+    except (BaseError, OSError, ValueError) as error:
+        raise _translate_error(url, error) from None
+
+
+def _translate_error(url: str, error: Exception) -> Exception:
+    from obstore.exceptions import AlreadyExistsError, PreconditionError
+
+    if getattr(error, "errno", None):  # It is not obstore's.
+        return error
+    message = str(error)
+    cause = ", ".join(dict.fromkeys(_CAUSE.findall(message))) or type(error).__name__
+    for pattern, reason in _REFUSALS.items():
+        if re.search(pattern, message):
+            return PermissionError(errno.EACCES, f"{reason} ({cause})", url)
+    if isinstance(error, FileNotFoundError) and "NoSuchUpload" not in message:
+        return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), url)
+    if isinstance(error, PreconditionError):
+        return VersionMismatchError(url, REPLACEMENT_TEXT)
+    if isinstance(error, AlreadyExistsError):
+        return FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
+    return OSError(errno.EREMOTEIO, f"{os.strerror(errno.EREMOTEIO)}: the object store is unavailable ({cause})", url)
+
+
+@functools.cache
+def _create_client(bucket: str, process_id: int) -> "S3Store":
+    try:
+        from obstore.store import S3Store
+    except ImportError:
+        raise PlanningError("s3:// paths need obstore on every node: run pip install 'partita[s3]'") from None
+    if _client_process_ids - {process_id}:  # The threads of obstore are gone, so a request would hang.
+        raise PlanningError("this process was forked after a request to S3, and can send none. Spawn it instead.")
+    has_credentials = any(map(os.environ.get, _CREDENTIAL_VARIABLES))
+    if not has_credentials and os.environ.get("AWS_EC2_METADATA_DISABLED", "").lower() == "true":
+        raise PlanningError("s3:// paths need AWS_ACCESS_KEY_ID, or AWS_SKIP_SIGNATURE=true for a public bucket")
+    if (endpoint := get_endpoint()) and not re.fullmatch(r"https?://[\w.:\[\]/-]+", endpoint, re.ASCII):
+        raise PlanningError("AWS_ENDPOINT_URL must have the form https://HOST[:PORT] or http://HOST[:PORT]")
+    _client_process_ids.add(process_id)
+    try:
+        return S3Store(
+            bucket,
+            client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(seconds=120)},
+            # About 6 s of backoff. After that, the scheduler stalls the job and repeats the task.
+            retry_config={"max_retries": 10, "backoff": {"max_backoff": timedelta(seconds=3)}},
+        )
+    except Exception as error:
+        raise PlanningError(f"the AWS_* variables are incomplete or invalid ({type(error).__name__})") from None
+
+
+def _convert_info(item: "ObjectMeta") -> ObjectInfo:
+    if not item["e_tag"]:
+        raise PermissionError(errno.EACCES, "the server states no ETag, so a change would go unnoticed", item["path"])
+    return ObjectInfo(ObjectVersion(item["size"], item["e_tag"].strip('"')), int(item["last_modified"].timestamp()))
