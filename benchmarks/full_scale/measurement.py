@@ -184,8 +184,13 @@ def _format_progress(job: JobStatus) -> str:
 
 
 def _sum_cpu_seconds(nodes: list[Node]) -> float:
-    """Includes the subprocesses that have exited."""
-    return sum(sum(psutil.Process(node.process.pid).cpu_times()[:4]) for node in nodes)
+    """Includes their subprocesses."""
+    seconds = 0.0
+    for parent in (psutil.Process(node.process.pid) for node in nodes):
+        for process in (parent, *parent.children(recursive=True)):
+            with suppress(psutil.Error):
+                seconds += sum(process.cpu_times()[:4])
+    return seconds
 
 
 def _read_peak_memory(node: Node) -> int:
@@ -193,5 +198,5 @@ def _read_peak_memory(node: Node) -> int:
     size_bytes = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())[1]) << 10
     for process in psutil.Process(node.process.pid).children(recursive=True):
         with suppress(psutil.Error):
-            size_bytes += process.memory_full_info().uss
+            size_bytes += (info := process.memory_info()).rss - info.shared
     return size_bytes

@@ -130,6 +130,7 @@ def plan_scaled_job(
         row_count = source.estimated_row_count * size_bytes // source.estimated_bytes
         source = msgspec.structs.replace(
             source,
+            description=f"{input_directory}/{name}/*.parquet",
             file_count=file_count,
             estimated_bytes=size_bytes,
             estimated_row_count=row_count,

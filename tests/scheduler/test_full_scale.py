@@ -60,7 +60,7 @@ def run_workers_and_close_one_connection(*arguments):
     report_numbers, report_attempt = itertools.count(), Supervisor._report_attempt
 
     def report_or_close(self, report):
-        return report_attempt(self, report) if next(report_numbers) else self._channel.close()
+        return report_attempt(self, report) if next(report_numbers) else self._link.channel.close()
 
     Supervisor._report_attempt = report_or_close
     workers.run_workers(*arguments)

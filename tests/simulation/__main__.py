@@ -33,6 +33,7 @@ def main() -> int:
     parser.add_argument("--functions", action="store_true", help="stages call functions that need resources")
     parser.add_argument("--recursion", action="store_true", help="every job is a recursion")
     parser.add_argument("--backlog", action="store_true", help="drivers fall behind their messages")
+    parser.add_argument("--leases", action="store_true", help="each driver has three schedulers")
     parser.add_argument("--earlier-release", action="store_true", help="simulate jobs without a request digest")
     parser.add_argument("--replay", type=int, metavar="SEED")
     arguments = parser.parse_args()
@@ -47,6 +48,7 @@ def main() -> int:
         has_functions=arguments.functions,
         has_recursion=arguments.recursion,
         has_backlog=arguments.backlog,
+        has_leases=arguments.leases,
     )
     if arguments.replay is not None:
         result = run_configured_seed(arguments.replay, is_verbose=True)

@@ -78,7 +78,7 @@ class Connection:
             self._world.kernel.call_later(self._world.random.uniform(0, 5), self.driver.process, deliver)
 
     def send_command(self, command: WorkerCommand) -> None:
-        self._send(self.worker.process, lambda: self.is_open and self.worker.handle_command(command))
+        self._send(self.worker.process, lambda: self.is_open and self.worker.handle_command(command, self))
 
     def close(self) -> None:
         """Commands in flight are lost. The driver notices later."""
@@ -239,9 +239,9 @@ class Worker:
             self._world.counters["returned assignment"] += 1
             self._send_outcome(events.AssignmentsReturned(self.worker_id, attempt_ids))
 
-    def handle_command(self, command: WorkerCommand) -> None:
+    def handle_command(self, command: WorkerCommand, connection: Connection) -> None:
         if isinstance(command, commands.StartAttempt):
-            self.connection.start_order_count += 1
+            connection.start_order_count += 1
             self._world.counters["queued assignment"] += command.job_slot_count > 0
             self._queue.add_assignment(command.assignment, command.job_slot_count)
         elif isinstance(command, commands.RecallAssignments):

@@ -3,7 +3,7 @@
 import traceback
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from typing import NamedTuple
 from unittest import mock
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import PROFILES, FaultInjector
 from tests.simulation.kernel import Violation
+from tests.simulation.leases import use_leases
 from tests.simulation.retained_runs import run_jobs_with_state
 from tests.simulation.tables import run_table_writers
 from tests.simulation.world import World
@@ -52,8 +53,9 @@ def run_schedule(
     has_functions: bool = False,
     has_recursion: bool = False,
     has_backlog: bool = False,
+    has_leases: bool = False,
 ) -> ScheduleResult:
-    with create_world(seed, is_verbose) as world:
+    with create_world(seed, is_verbose) as world, use_leases() if has_leases else nullcontext():
         violation, world.has_request_digests = None, has_digests
         world.has_functions = has_functions
         world.has_recursion, world.has_backlog = has_recursion, has_backlog

@@ -1,4 +1,4 @@
-"""Every guarantee holds for a driver that is behind its messages, and for jobs that are recursions."""
+"""Every guarantee holds for a driver that is behind its messages or has several schedulers, and for recursions."""
 
 from collections import Counter
 
@@ -11,6 +11,8 @@ from tests.simulation.schedule import run_schedule
     ("options", "required_events"),
     [
         ("backlog", ("event with backlog", "dropped heartbeat", "late heartbeat", "returned assignment")),
+        ("leases", ("move with attempts", "move to an earlier scheduler", "rejoined earlier scheduler")),
+        ("leases backlog groups prefixes", ("move with attempts", "scheduler restart", "merge group", "prefix")),
         ("recursion", ("iteration attempt", "recomputation", "adopted queue")),
         ("recursion backlog groups prefixes", ("iteration attempt", "merge group", "prefix", "late heartbeat")),
     ],

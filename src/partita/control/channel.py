@@ -12,7 +12,7 @@ import msgspec
 from partita.control import authentication
 from partita.control.errors import VersionMismatchError
 from partita.control.framing import HEADER_SIZE, FrameCodec, Message, parse_payload_size
-from partita.control.messages import ClientHello, ClientRequest, Hello, HelloReply, Refusal
+from partita.control.messages import ClientHello, Hello, HelloReply, Refusal
 from partita.model.version import __version__
 
 HANDSHAKE_TIMEOUT_SECONDS = 5.0
@@ -25,8 +25,9 @@ class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, codec: FrameCodec) -> None:
         self._reader = reader
         self._writer = writer
-        self._codec = codec
+        self.codec = codec
         self._buffer = bytearray()
+        self._is_sending_ended = False
         self.descriptor: int = writer.get_extra_info("socket").fileno()
         self.sent_at = time.monotonic()
         """When the latest message was queued."""
@@ -41,16 +42,16 @@ class Channel:
 
     def send_message(self, *messages: object) -> None:
         """Queues messages with one write. A closed connection drops them, which receive_message reports."""
-        if not self.is_closed:
+        if not (self.is_closed or self._is_sending_ended):
             self.sent_at = time.monotonic()
-            self._writer.write(b"".join(map(self._codec.encode_frame, messages)))
+            self._writer.write(b"".join(map(self.codec.encode_frame, messages)))
 
     async def exchange_hello(self, hello: Hello) -> None:
         """Raises VersionMismatchError if the driver refuses it."""
         if isinstance(reply := await self.send_request(hello, HelloReply), Refusal):
             raise VersionMismatchError(reply.reason)
 
-    async def send_request(self, request: Hello | ClientRequest, reply_type: Any) -> Any:
+    async def send_request(self, request: object, reply_type: Any) -> Any:
         self.send_message(request)
         return await self.receive_message(msgspec.msgpack.Decoder(reply_type))
 
@@ -64,7 +65,7 @@ class Channel:
             header = bytes(buffer[:HEADER_SIZE])
             end = HEADER_SIZE + (parse_payload_size(header) if len(header) == HEADER_SIZE else 0)
             if len(buffer) >= end:
-                messages.append(self._codec.decode_frame(header, bytes(buffer[HEADER_SIZE:end]), decoder))
+                messages.append(self.codec.decode_frame(header, bytes(buffer[HEADER_SIZE:end]), decoder))
                 del buffer[:end]
             elif messages:
                 break
@@ -76,6 +77,11 @@ class Channel:
 
     async def flush(self) -> None:
         await self._writer.drain()
+
+    def end_sending(self) -> None:
+        """The peer reads the queued messages, and then the end of the stream."""
+        self._is_sending_ended = True
+        self._writer.write_eof()
 
     def close(self) -> None:
         """Closes at once, without waiting for a peer that has stopped reading."""
@@ -102,6 +108,11 @@ async def connect_as_client(host: str, port: int, secret: bytes) -> AsyncIterato
     with contextlib.closing(await connect_channel(host, port, secret)) as channel:
         await channel.exchange_hello(ClientHello(__version__))
         yield channel
+
+
+async def adopt_channel(connection: socket.socket, codec: FrameCodec) -> Channel:
+    """For a connection that needs no handshake: another process has done it, or has created both ends."""
+    return Channel(*await asyncio.open_connection(sock=connection, limit=_READ_BYTES), codec)
 
 
 async def accept_channel(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, secret: bytes) -> Channel:

@@ -2,8 +2,6 @@
 
 import resource
 
-ACCEPT_BATCH_SIZE = 16
-"""asyncio accepts as many connections at once as its backlog argument says, before any handler can close one."""
 _MAX_UNAUTHENTICATED_CONNECTION_COUNT = 2048
 
 
@@ -19,3 +17,11 @@ def raise_descriptor_limit() -> None:
 def get_unauthenticated_connection_limit() -> int:
     """For each listening port. The driver's workers and files get the other three quarters of its descriptors."""
     return min(_MAX_UNAUTHENTICATED_CONNECTION_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 8)
+
+
+def get_accept_batch_size() -> int:
+    """asyncio accepts as many connections at once as its backlog argument says, before any handler can close one.
+
+    With 16, a client waited 1.6 s behind 1,000 workers that connected together.
+    """
+    return max(get_unauthenticated_connection_limit() // 16, 16)

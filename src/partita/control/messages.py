@@ -10,6 +10,7 @@ from partita.model.record import Record
 from partita.model.requirements import Environment
 from partita.model.status import JobStatus, WorkerStatus
 from partita.model.task import FileSplit
+from partita.scheduler.config import MAX_SCHEDULER_COUNT
 
 HEARTBEAT_SECONDS = 1.0
 MAX_WAIT_SECONDS = 60.0
@@ -34,6 +35,13 @@ class WorkerHello(Record, frozen=True, tag=True):
     queue: QueueState | None = None
 
 
+class SchedulerHello(Record, frozen=True, tag=True):
+    """Has the driver pass the connection to a further scheduler. After its HelloAccepted, the WorkerHello follows."""
+
+    partita_version: str
+    scheduler_index: Annotated[int, msgspec.Meta(gt=0, lt=MAX_SCHEDULER_COUNT)]
+
+
 class HelloAccepted(Record, frozen=True, tag=True):
     pass
 
@@ -42,7 +50,7 @@ class Refusal(Record, frozen=True, tag=True):
     reason: str
 
 
-Hello = ClientHello | WorkerHello
+Hello = ClientHello | WorkerHello | SchedulerHello
 HelloReply = HelloAccepted | Refusal
 
 
@@ -121,7 +129,13 @@ class ClearCacheOrder(Record, frozen=True, tag=True):
     pass
 
 
-Order = StartOrder | RecallOrder | StopOrder | PrefixOrder | PrefetchOrder | ClearCacheOrder
+class MoveOrder(Record, frozen=True, tag=True):
+    """Leases the worker to another scheduler. No StartOrder follows, but the sender gets its attempts' reports."""
+
+    scheduler_index: int
+
+
+Order = StartOrder | RecallOrder | StopOrder | PrefixOrder | PrefetchOrder | ClearCacheOrder | MoveOrder
 DriverMessage = HeartbeatReply | Order
 
 
@@ -136,6 +150,12 @@ class JobStatusRequest(Record, frozen=True, tag=True):
 
     job_id: str
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
+
+
+class TimelineRequest(Record, frozen=True, tag=True):
+    """From the driver to a further scheduler. The reply is a list of AttemptStatus."""
+
+    job_id: str
 
 
 class ClusterStatusRequest(Record, frozen=True, tag=True):
@@ -153,14 +173,16 @@ class NonceRequest(Record, frozen=True, tag=True):
 
 
 class WorkerRegistrationRequest(Record, frozen=True, tag=True):
-    """The reply is True if the driver holds a connection of this worker."""
+    """The reply is True if the scheduler holds a connection of this worker."""
 
     worker_id: str
+    scheduler_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SCHEDULER_COUNT)] = 0
 
 
 ClientRequest = (
     NotifyJobRequest
     | JobStatusRequest
+    | TimelineRequest
     | ClusterStatusRequest
     | DriverStatusRequest
     | NonceRequest

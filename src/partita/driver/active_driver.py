@@ -18,6 +18,7 @@ from partita.control.channel import Channel
 from partita.control.messages import (
     ClearCacheOrder,
     HeartbeatReply,
+    MoveOrder,
     Order,
     PrefetchOrder,
     PrefixOrder,
@@ -26,7 +27,7 @@ from partita.control.messages import (
     StopOrder,
     WorkerHello,
 )
-from partita.control.process import retry_storage_call, run_in_thread, run_until_first_exits
+from partita.control.process import run_in_thread, run_until_first_exits
 from partita.control.storage_health import WriteProbe
 from partita.control.threads import start_daemon_call
 from partita.driver.activity import ActivityPublisher
@@ -38,7 +39,7 @@ from partita.driver.subprocesses import SubprocessPool
 from partita.model.assignment import Attempt, AttemptFailure
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.model.job import EpochRecord
-from partita.model.status import FINAL_JOB_STATES
+from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.scheduler.commands import (
     ClearReadCache,
     Command,
@@ -60,31 +61,26 @@ from partita.scheduler.commands import (
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.events import (
     AttemptFailed,
+    ClusterChanged,
     Event,
     JobChanged,
     StorageCommandFailed,
     TimerFired,
     WorkContinued,
+    WorkerDraining,
     WorkerJoined,
     WorkerLost,
 )
+from partita.scheduler.leases import SyncRequest
 from partita.scheduler.scheduler import Scheduler
-from partita.storage.cleanup import empty_trash
 from partita.storage.job_store import JobStore
 from partita.storage.layout import validate_job_id
-from partita.storage.lost_job_directories import fail_jobs_without_directory
 from partita.storage.posix import PosixStorage
-from partita.storage.replaced_outputs import remove_queued_outputs
 from partita.storage.reports import write_log
-from partita.storage.reserve import write_reserved_decisions
-from partita.storage.submission import list_open_job_ids
 
 _TIMER_SECONDS = 0.2
-_DISCOVERY_SECONDS = 3.0
 _KEEPALIVE_SECONDS = 2.0
 """A worker whose messages wait for their turn gets a HeartbeatReply after this long, and at most twice as long."""
-_TRASH_POLL_SECONDS = 30.0
-_UNDISCOVERABLE_JOB_SECONDS = 30.0
 _MAX_LOGS_PER_JOB = 200
 _MAX_UNSENT_BYTES = 128 << 20
 _SEND_WAIT_SECONDS = 0.005
@@ -102,7 +98,12 @@ class ActiveDriver:
     """Its methods run on the event loop and none blocks: storage commands and computations run in threads."""
 
     def __init__(
-        self, storage: PosixStorage, epoch: EpochRecord, config: SchedulerConfig, selector: WorkerThrottlingSelector
+        self,
+        storage: PosixStorage,
+        epoch: EpochRecord,
+        config: SchedulerConfig,
+        selector: WorkerThrottlingSelector,
+        max_subprocess_count: int = 4,
     ) -> None:
         self._selector = selector
         self.storage = storage
@@ -117,11 +118,11 @@ class ActiveDriver:
         self._unsent_orders: dict[Channel, list[Order]] = {}
         self._thread_starter = ThreadPoolExecutor(1)
         self._computations = {is_long: ComputationQueue(self._queue_event) for is_long in (False, True)}
-        self._subprocesses = SubprocessPool(storage)
+        self._subprocesses = SubprocessPool(storage, max_subprocess_count)
         self._messages = CallQueue()
         self._storage_results = CallQueue()
         self._waiting_worker_ids: set[str] = set()
-        self._activity = ActivityPublisher(storage, epoch.epoch)
+        self.activity = ActivityPublisher(storage, epoch.epoch)
         self.write_probe = WriteProbe(storage, storage.directory)
         self._has_failed_storage_call = False
         self._failure_counts: Counter[str] = Counter()
@@ -145,13 +146,34 @@ class ActiveDriver:
             *(queue.run() for queue in self._computations.values()),
             self._fire_timer(),
             self._send_keepalives(),
-            self._discover_jobs(),
-            self._publish_activity(),
-            self._poll_trash(),
             self._subprocesses.kill_paused_processes(),
-            self._fail_undiscoverable_jobs(),
             self.write_probe.watch_writes(self._check_storage_suspect),
         )
+
+    async def publish_activity(self) -> None:
+        with contextlib.closing(self.activity):
+            await run_in_thread(self.activity.run)
+
+    def call_long_function(self, function: Callable[[PosixStorage], None]) -> None:
+        """Blocks, so a thread must call it."""
+        if self._is_cluster_large():
+            self._subprocesses.call_function(function)
+        else:
+            function(self.storage)
+
+    def notify_job(self, job_id: str) -> None:
+        self._queue_event(JobChanged(job_id))
+
+    def synchronize(self, request: SyncRequest) -> None:
+        self.handle_event(ClusterChanged(request.slot_count, request.job_sizes))
+        for job_id in request.changed_job_ids:
+            self.notify_job(job_id)
+        for worker_id, index in request.moves.items():
+            self._storage_results.add_call(partial(self._move_worker, worker_id, index))
+
+    def _move_worker(self, worker_id: str, scheduler_index: int) -> None:
+        self.handle_event(WorkerDraining(worker_id))
+        self._send_order(worker_id, MoveOrder(scheduler_index))
 
     async def wait_for_storage_commands(self) -> None:
         while self._storage_calls:
@@ -159,7 +181,7 @@ class ActiveDriver:
 
     async def handle_worker_messages(self, worker_id: str, calls: Sequence[Callable[[], None]]) -> None:
         """Under load, the workers take turns with a few messages each, and the rest stays in their sockets."""
-        self._activity.has_worker_message = True
+        self.activity.has_worker_message = True
         self._waiting_worker_ids.add(worker_id)
         try:
             for call in calls[:-1]:
@@ -212,10 +234,11 @@ class ActiveDriver:
                 self._track_storage_call(run_in_thread(_write_attempt_log, self.storage, worker_id, attempt, failure))
         self.handle_event(AttemptFailed(worker_id, attempt.attempt_id, failure))
 
-    async def wait_for_job(self, job_id: str, wait_seconds: float) -> None:
+    async def wait_for_status(self, job_id: str, wait_seconds: float) -> JobStatus | None:
+        """Returns once the job has ended, or after wait_seconds."""
         status = self.scheduler.get_job_status(job_id)
-        if status is not None and status.state in FINAL_JOB_STATES:
-            return
+        if not wait_seconds or (status is not None and status.state in FINAL_JOB_STATES):
+            return status
         finished = asyncio.Event()
         waiters = self._finish_events.setdefault(job_id, set())
         waiters.add(finished)
@@ -228,6 +251,7 @@ class ActiveDriver:
             waiters.remove(finished)
             if not waiters:
                 del self._finish_events[job_id]
+        return self.scheduler.get_job_status(job_id)
 
     def _queue_event(self, event: Event) -> None:
         self._storage_results.add_call(partial(self.handle_event, event))
@@ -235,7 +259,8 @@ class ActiveDriver:
     def _remove_worker(self, worker_id: str) -> None:
         if channel := self._worker_channels.pop(worker_id, None):
             channel.close()
-            _logger.info("worker left", extra={"worker_id": worker_id})
+            has_moved = self.scheduler.has_released_worker(worker_id)
+            _logger.info("worker released" if has_moved else "worker left", extra={"worker_id": worker_id})
             self.handle_event(WorkerLost(worker_id))
 
     def _execute_command(self, command: Command) -> None:
@@ -328,7 +353,7 @@ class ActiveDriver:
     async def _fire_timer(self) -> None:
         while True:
             await asyncio.sleep(_TIMER_SECONDS)
-            self._activity.loop_ran_at = time.monotonic()
+            self.activity.loop_ran_at = time.monotonic()
             descriptors = self._selector.take_readable_descriptors()
             sending_ids = (key for key, channel in self._worker_channels.items() if channel.descriptor in descriptors)
             live_ids = frozenset((*sending_ids, *self._waiting_worker_ids))
@@ -351,40 +376,6 @@ class ActiveDriver:
         has_few_tasks = is_due and self.scheduler.count_tasks() < _MAX_COLLECTED_TASK_COUNT
         if has_few_tasks and sys.getallocatedblocks() < _MAX_COLLECTED_OBJECT_COUNT:
             gc.collect()
-
-    async def _publish_activity(self) -> None:
-        with contextlib.closing(self._activity):
-            await run_in_thread(self._activity.run)
-
-    async def _poll_trash(self) -> None:
-        while True:
-            await asyncio.sleep(_TRASH_POLL_SECONDS)
-            with contextlib.suppress(StorageUnavailableError):
-                if self._is_cluster_large():
-                    await run_in_thread(self._subprocesses.call_function, _empty_trash)
-                else:
-                    await run_in_thread(_empty_trash, self.storage)
-
-    async def _fail_undiscoverable_jobs(self) -> None:
-        """Runs once, after the clients that wait for such a job have had time to name it to this driver."""
-        await asyncio.sleep(_UNDISCOVERABLE_JOB_SECONDS)
-        known_job_ids = [status.job_id for status in self.scheduler.list_job_statuses()]
-        await retry_storage_call(fail_jobs_without_directory, self.storage, known_job_ids)
-        await self._outcome
-
-    async def _discover_jobs(self) -> None:
-        """Finds the submissions, cancellations and resumptions of clients that reached storage but no driver."""
-        while True:
-            with contextlib.suppress(StorageUnavailableError):
-                for job_id in await run_in_thread(list_open_job_ids, self.storage):
-                    self._queue_event(JobChanged(job_id))
-                await run_in_thread(write_reserved_decisions, self.storage)
-            await asyncio.sleep(_DISCOVERY_SECONDS)
-
-
-def _empty_trash(storage: PosixStorage) -> None:
-    remove_queued_outputs(storage, time.time())
-    empty_trash(storage)
 
 
 def _write_attempt_log(storage: PosixStorage, worker_id: str, attempt: Attempt, failure: AttemptFailure) -> None:

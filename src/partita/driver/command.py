@@ -48,7 +48,6 @@ def run_command(arguments: argparse.Namespace) -> int:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # The scheduler uses NumPy, which would start a thread for each core.
     # Imported here, so that other commands can define their arguments without paying for these imports.
     import asyncio
-    import ctypes
 
     from partita.control.logs import configure_logging
     from partita.driver.node import DriverNode
@@ -56,10 +55,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     configure_logging(arguments.log_level)
     raise_descriptor_limit()
-    gc.set_threshold(5000, 5, 1 << 30)  # ActiveDriver chooses the times of full collections.
-    # While a thread computes, the event loop waits this long for the GIL after each system call.
-    sys.setswitchinterval(0.0001)
-    ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 1 << 20)  # Each thread's arena would keep its largest arrays.
+    tune_interpreter()
     host, port = arguments.listen
     with create_listener(host, port) as listener:
         storage = PosixStorage(*read_storage_directory(arguments.storage))
@@ -73,6 +69,16 @@ def run_command(arguments: argparse.Namespace) -> int:
         with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(node.selector)) as runner:
             runner.run(node.run(exits_with_parent=arguments.storage == FROM_PARENT))
     return 0
+
+
+def tune_interpreter() -> None:
+    """For each process that runs a scheduler."""
+    import ctypes
+
+    gc.set_threshold(5000, 5, 1 << 30)  # ActiveDriver chooses the times of full collections.
+    # While a thread computes, the event loop waits this long for the GIL after each system call.
+    sys.setswitchinterval(0.0001)
+    ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 1 << 20)  # Each thread's arena would keep its largest arrays.
 
 
 def parse_address(text: str) -> tuple[str, int]:

@@ -11,7 +11,7 @@ from functools import partial
 import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay the first job.
 from msgspec.structs import replace
 
-from partita.control.descriptors import ACCEPT_BATCH_SIZE
+from partita.control.descriptors import get_accept_batch_size
 from partita.control.messages import DriverStatus
 from partita.control.process import (
     generate_node_id,
@@ -23,6 +23,7 @@ from partita.control.process import (
     run_until_first_exits,
 )
 from partita.driver.active_driver import ActiveDriver
+from partita.driver.coordinator import Coordinator
 from partita.driver.election import Election
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.server import ControlServer
@@ -47,7 +48,7 @@ class DriverNode:
     def __init__(
         self, storage: PosixStorage, listener: socket.socket, advertised_host: str, max_state_bytes: int | None = None
     ) -> None:
-        self.active_driver: ActiveDriver | None = None
+        self.coordinator: Coordinator | None = None
         """None while this process is a standby."""
         self.selector = WorkerThrottlingSelector()
         self._get_web_url: Callable[[], str | None] = lambda: None
@@ -65,7 +66,7 @@ class DriverNode:
 
         url = f"http://{f'[{host}]' if ':' in host else host}:{listener.getsockname()[1]}/"
         self._get_web_url = lambda: f"{url}?token={derive_token(self._election.secret)}"
-        self._web_server = serve_web(listener, lambda: self._election.secret, lambda: self.active_driver)
+        self._web_server = serve_web(listener, lambda: self._election.secret, lambda: self.coordinator)
 
     async def run(self, exits_with_parent: bool) -> None:
         stop_requested = asyncio.Event()
@@ -73,7 +74,7 @@ class DriverNode:
         if exits_with_parent:
             handle_parent_exit(stop_requested.set)
         server = await asyncio.start_server(
-            self._serve_connection, sock=self._listener, backlog=ACCEPT_BATCH_SIZE, limit=_READ_BUFFER_BYTES
+            self._serve_connection, sock=self._listener, backlog=get_accept_batch_size(), limit=_READ_BUFFER_BYTES
         )
         self._listener.listen(socket.SOMAXCONN)
         with contextlib.closing(server):
@@ -83,9 +84,9 @@ class DriverNode:
 
     async def _wait_until_stopped(self, stop_requested: asyncio.Event) -> None:
         await stop_requested.wait()
-        if self.active_driver is not None:
+        if self.coordinator is not None:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self.active_driver.wait_for_storage_commands(), _SHUTDOWN_SECONDS)
+                await asyncio.wait_for(self.coordinator.driver.wait_for_storage_commands(), _SHUTDOWN_SECONDS)
 
     async def _serve_epochs(self) -> None:
         # While a failed mount is replaced, a retry would create the directory on the disk below the mount point.
@@ -102,14 +103,19 @@ class DriverNode:
                 "became the active driver", extra={"epoch": epoch.epoch, "host": epoch.host, "port": epoch.port}
             )
             driver = ActiveDriver(self._storage, epoch, config, self.selector)
+            coordinator = Coordinator(driver, config, self._engine_version)
             server = ControlServer(
-                driver, self._election.secret, self._engine_version, partial(self._get_status, driver), self.selector
+                coordinator,
+                self._election.secret,
+                self._engine_version,
+                partial(self._get_status, driver),
+                self.selector,
             )
-            self.active_driver, self._server = driver, server
+            self.coordinator, self._server = coordinator, server
             try:
-                await run_until_first_exits(driver.run(), self._election.wait_until_replaced(epoch))
+                await run_until_first_exits(coordinator.run(), self._election.wait_until_replaced(epoch))
             finally:
-                self.active_driver, self._server = None, None
+                self.coordinator, self._server = None, None
                 server.close()
             _logger.warning("replaced by another driver", extra={"epoch": epoch.epoch})
 

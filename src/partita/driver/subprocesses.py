@@ -31,7 +31,6 @@ from partita.scheduler.commands import StorageCommand
 from partita.scheduler.events import StorageCommandFailed, StorageEvent
 from partita.storage.posix import PosixStorage
 
-_MAX_PROCESS_COUNT = 4
 _PAUSE_POLL_SECONDS = 10.0
 _CHUNK_SIZE = 256
 
@@ -47,8 +46,9 @@ class _Subprocess:
 class SubprocessPool:
     """Threads may share it, and each call blocks its thread. A process starts when all others are busy."""
 
-    def __init__(self, storage: PosixStorage) -> None:
+    def __init__(self, storage: PosixStorage, max_process_count: int = 1) -> None:
         self._storage = storage
+        self._max_process_count = max_process_count
         self._subprocesses: list[_Subprocess] = []
         self._lock = threading.Lock()
         self._is_closed = False
@@ -94,11 +94,9 @@ class SubprocessPool:
         while True:
             await asyncio.sleep(_PAUSE_POLL_SECONDS)
             for child in self._subprocesses:
-                with suppress(ChildProcessError):
-                    is_paused = bool(os.waitid(os.P_PID, child.process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT))
-                    if is_paused and child.was_paused:
-                        child.process.kill()
-                    child.was_paused = is_paused
+                if (is_paused := is_process_paused(child.process)) and child.was_paused:
+                    child.process.kill()
+                child.was_paused = is_paused
 
     def close(self) -> None:
         """The subprocesses exit, and their calls and all later ones fail."""
@@ -112,7 +110,9 @@ class SubprocessPool:
             if self._is_closed:
                 raise StorageUnavailableError("the driver is no longer active")
             self._subprocesses = [child for child in self._subprocesses if child.process.poll() is None]
-            if len(self._subprocesses) < _MAX_PROCESS_COUNT and all(child.call_count for child in self._subprocesses):
+            if len(self._subprocesses) < self._max_process_count and all(
+                child.call_count for child in self._subprocesses
+            ):
                 control_socket, input_socket = socket.socketpair()
                 with input_socket:
                     process = start_module(__name__, [], {}, stdin=input_socket, stdout=subprocess.DEVNULL)
@@ -120,6 +120,12 @@ class SubprocessPool:
             child = min(self._subprocesses, key=lambda child: child.call_count)
             child.call_count += 1
             return child
+
+
+def is_process_paused(process: subprocess.Popen[bytes]) -> bool:
+    with suppress(ChildProcessError):
+        return bool(os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT))
+    return False
 
 
 def _encode_value(value: object) -> object:

@@ -4,6 +4,7 @@ from partita.model.memory import MAX_TASK_BYTES
 from partita.model.record import Record
 
 MEBIBYTE = 1 << 20
+MAX_SCHEDULER_COUNT = 16
 _TASK_COST_LOOKUP_COUNT = 100
 """A task's opens, first read, fsync and commit take as long as this many lookups (journal/machine-scaling.md)."""
 _DECODED_BYTES_PER_SECOND = 128 * MEBIBYTE
@@ -22,6 +23,13 @@ class SchedulerConfig(Record, frozen=True):
     checkpoint_record_count: int = 500
     slots_per_batched_task: int = 40
     """A worker gets several tasks of a job at once: one for each of this many slots in the job's equal share."""
+
+    min_leased_slot_count: int = 16_384
+    """A smaller cluster has one scheduler, and a larger one up to one for each slots_per_scheduler."""
+    slots_per_scheduler: int = 4000
+    max_single_scheduler_job_count: int = 4
+    min_own_scheduler_bytes: int = 1 << 36
+    """A job with less input goes to a scheduler that already holds workers."""
 
     min_backoff_seconds: float = 0.1
     max_backoff_seconds: float = 5.0

@@ -19,5 +19,8 @@ class SchedulerContext:
     """Set while the driver's write probe fails or is blocked."""
     job_sizes: dict[str, float] = field(default_factory=dict)
     """The weighted input bytes of each running job, by id. Infinite until the job is loaded."""
+    cluster_slot_count: int = 0
+    cluster_job_sizes: dict[str, float] = field(default_factory=dict)
+    """These two cover all schedulers, and are set only if there are several."""
     outbox: list[Command] = field(default_factory=list)
     """The commands that this event has caused so far."""

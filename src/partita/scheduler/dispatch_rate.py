@@ -16,16 +16,21 @@ _SHARE_MARGIN = 1.5
 """A stage can use more than its job's share while other jobs wait between stages."""
 
 
-def fit_to_dispatch_rate(planner: StagePlanner, total_bytes: float, competing_job_count: float) -> StagePlanner:
-    """Returns a planner for a stage of total_bytes, whose job is one of competing_job_count equal ones."""
+def fit_to_dispatch_rate(
+    planner: StagePlanner, total_bytes: float, competing_job_count: float, scheduler_share: float = 1
+) -> StagePlanner:
+    """Returns a planner for a stage of total_bytes, whose job is one of competing_job_count equal ones.
+
+    The job's scheduler has scheduler_share of those jobs.
+    """
     config, slot_count = planner.config, planner.capacity.slot_count
     if slot_count <= _SMALL_CLUSTER_SLOT_COUNT:
         return planner
     share = min(_SHARE_MARGIN / competing_job_count, 1)
     # A larger wave takes longer to start than one of its tasks runs. Other jobs start and finish tasks meanwhile.
-    start_seconds = _START_SECONDS + (competing_job_count - 1) * (_START_SECONDS + _RESULT_SECONDS)
+    start_seconds = _START_SECONDS + (competing_job_count * scheduler_share - 1) * (_START_SECONDS + _RESULT_SECONDS)
     wave_size = math.sqrt(total_bytes / config.key_bytes_per_second / start_seconds)
-    tail_bytes = config.tail_task_bytes * slot_count // _SMALL_CLUSTER_SLOT_COUNT
+    tail_bytes = int(config.tail_task_bytes * slot_count * math.sqrt(scheduler_share)) // _SMALL_CLUSTER_SLOT_COUNT
     tail_bytes = max(config.tail_task_bytes, min(tail_bytes, config.max_grown_task_bytes // 2))
     config = msgspec.structs.replace(
         config,

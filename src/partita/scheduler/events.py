@@ -78,6 +78,13 @@ class HeartbeatReceived(Event, frozen=True):
     """On the worker's clock, which has an unknown offset."""
 
 
+class ClusterChanged(Event, frozen=True):
+    """Covers all schedulers of the driver."""
+
+    slot_count: int
+    job_sizes: dict[str, float]
+
+
 class WorkerDraining(Event, frozen=True):
     """The worker finishes its attempts and accepts no more."""
 

@@ -1,5 +1,6 @@
 """Plans the tasks of each set and the splits of tasks, and commits those decisions before any task uses them."""
 
+import dataclasses
 from collections.abc import Callable
 from functools import partial
 
@@ -60,7 +61,7 @@ class TaskPlanner:
                         planner = apply_nominal_capacity(planner, task_set.get_resolved())
                     elif not task_set.requirements.versions:  # The bytes do not tell how long a function takes.
                         total_bytes = sum(item.total_bytes for item in task_set.get_resolved().profiles.values())
-                        planner = fit_to_dispatch_rate(planner, total_bytes, self._count_competing_jobs())
+                        planner = self._fit_to_cluster(planner, total_bytes)
                     plan_stage = partial(_plan_round, planner, task_set.get_resolved(), task_set.planned_end)
                     self._requests.compute(plan_stage, partial(self._commit_layout, task_set))
                 else:
@@ -77,10 +78,16 @@ class TaskPlanner:
         record = TaskSplit(task.task_id, task.generation, encode_decision(children))
         self._requests.issue(CommitSplit(self._spec.job_id, record), self._context.now)
 
-    def _count_competing_jobs(self) -> float:
-        """Includes this job. A smaller one counts as a fraction."""
-        sizes = self._context.job_sizes
-        return sum(min(size / sizes[self._spec.job_id], 1) for size in sizes.values())
+    def _fit_to_cluster(self, planner: StagePlanner, total_bytes: float) -> StagePlanner:
+        """Plans for the job's share of the whole cluster, because the scheduler's lease follows its tasks."""
+        own_sizes, job_size = self._context.job_sizes, self._context.job_sizes[self._spec.job_id]
+        own_count, job_count = (
+            sum(min(size / job_size, 1) for size in sizes.values())  # A smaller job counts as a fraction.
+            for sizes in (own_sizes, self._context.cluster_job_sizes | own_sizes)
+        )
+        slot_count = max(planner.capacity.slot_count, self._context.cluster_slot_count)
+        planner = dataclasses.replace(planner, capacity=planner.capacity._replace(slot_count=slot_count))
+        return fit_to_dispatch_rate(planner, total_bytes, job_count, own_count / job_count)
 
     def _measure_storage_wait(self) -> float:
         """A Python function may wait for other services than storage."""

@@ -330,7 +330,8 @@ class JobRun:
     def find_stall(self) -> Stall | None:
         """Returns the longest stall of the workers or their attempts. It may have begun under an earlier driver."""
         now = self._context.now
-        stalls = [self._find_storage_stall(), self._find_worker_stall(), self._context.pool.find_stall(now)]
+        pool_stall = None if self._context.cluster_slot_count else self._context.pool.find_stall(now)
+        stalls = [self._find_storage_stall(), self._find_worker_stall(), pool_stall]
         stall = find_longest_stall(
             [*stalls, *self.attempt_stalls.list_stalls(is_in_function=False)], self.progressed_at
         )
@@ -343,6 +344,16 @@ class JobRun:
         now = self._context.now
         stall = self.storage_failures.find_stall(now) or self.blocked_tasks.find_stall(self._attempt_progressed_at, now)
         return stall._replace(observed_at=stall.since) if stall and self.loss_detector.is_file_check_pending else stall
+
+    def count_demanded_slots(self) -> int:
+        """For the running tasks, and for all that could start."""
+        tasks = filter(None, (task_set.peek_ready_task() for task_set in self.graph.task_sets))
+        queues = self._context.pool.job_queues.get(self.spec.job_id)
+        return (
+            self.busy_slot_count
+            + (sum(len(queue.attempts) for queue in queues.filled) if queues else 0)
+            + sum(len(task.task_set.queue) * (task.spec.group or task).slot_count for task in tasks)
+        )
 
     def count_free_slots(self) -> int:
         return self._context.pool.count_free_slots()

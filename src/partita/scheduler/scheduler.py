@@ -16,13 +16,14 @@ from partita.scheduler.dispatch.queues import QueuedAttempt
 from partita.scheduler.dispatch.workers import Worker, WorkerPool
 from partita.scheduler.graph.task_set import RunningAttempt
 from partita.scheduler.job import Job
+from partita.scheduler.leases import LeasedWorker, SchedulerLoad
 from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.run import JobRun, stop_attempt
 
 _MAX_FINISHED_JOB_COUNT = 100
 _SINGLE_JOB_EVENTS = (
     *(events.AttemptFinished, events.AssignmentsReturned, events.StorageEvent, events.Computed),
-    *(events.JobChanged, events.WorkContinued),
+    *(events.JobChanged, events.WorkContinued, events.ClusterChanged, events.WorkerDraining),
 )
 
 
@@ -99,6 +100,36 @@ class Scheduler:
     def count_tasks(self) -> int:
         return sum(len(job.run.graph.tasks) for job in self._jobs.values() if job.run is not None)
 
+    def has_job(self, job_id: str) -> bool:
+        return self._find_job(job_id) is not None
+
+    def has_released_worker(self, worker_id: str) -> bool:
+        """Whether the worker may have moved to another scheduler, so that this one no longer expects its messages."""
+        worker = self._pool.workers.get(worker_id)
+        return bool(self._context.cluster_slot_count and worker and worker.is_draining)
+
+    def is_confirming_last_reports(self, worker_id: str) -> bool:
+        """Whether the removal of a released worker would abandon attempts that it has reported."""
+        return self.has_released_worker(worker_id) and bool(self._pool.workers[worker_id].confirmations)
+
+    def is_running(self, job_id: str) -> bool:
+        return job_id in self._context.job_sizes
+
+    def get_load(self) -> SchedulerLoad:
+        sizes, pool = self._context.job_sizes, self._pool
+        runs = [job.run for job_id, job in self._jobs.items() if job_id in sizes]
+        return SchedulerLoad(
+            sum(run.weight if run else 1 for run in runs),
+            sum(run.count_demanded_slots() for run in runs if run),
+            sizes.copy(),
+            [
+                LeasedWorker(key, worker.slot_count, worker.free_slot_count, worker.environment_digest)
+                for key, worker in pool.active_workers.items()
+                if worker.environment_digest is not None
+            ],
+            frozenset(key for key, worker in pool.workers.items() if worker.is_draining),
+        )
+
     def get_creation_time(self, job_id: str) -> float:
         """Return when this scheduler learned of the job, or the current time for a job that it does not hold."""
         return job.created_at if (job := self._jobs.get(job_id)) else self._context.now
@@ -135,6 +166,8 @@ class Scheduler:
                 self._finished_jobs.pop(job.job_id, None)
                 self._jobs[job.job_id] = self._changed_jobs[job.job_id] = job
                 job.read_history()
+            case events.ClusterChanged():
+                self._context.cluster_slot_count, self._context.cluster_job_sizes = event.slot_count, event.job_sizes
             case events.WorkerJoined():
                 self._handle_worker_joined(event)
             case events.EnvironmentChanged() if (worker := self._pool.workers.get(event.worker_id)) is not None:

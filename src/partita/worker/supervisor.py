@@ -6,6 +6,7 @@ import logging
 import socket
 import time
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -21,9 +22,11 @@ from partita.control.messages import (
     DriverMessage,
     EnvironmentNotice,
     Heartbeat,
+    MoveOrder,
     PrefetchOrder,
     PrefixOrder,
     RecallOrder,
+    SchedulerHello,
     StartOrder,
     StopOrder,
     WorkerHello,
@@ -47,6 +50,7 @@ from partita.worker.assignment_queue import AssignmentQueue
 from partita.worker.environment_monitor import watch_environment
 from partita.worker.group_pool import GroupPool
 from partita.worker.launcher import ExecutorLauncher
+from partita.worker.lease import Lease
 from partita.worker.resource_units import ResourceUnits
 from partita.worker.storage_monitor import StorageMonitor
 
@@ -65,6 +69,33 @@ _MAX_RETRY_SECONDS = 0.5
 
 _MESSAGE_DECODER: msgspec.msgpack.Decoder[DriverMessage] = msgspec.msgpack.Decoder(DriverMessage)
 _logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Link:
+    """To one scheduler of whichever driver is active."""
+
+    scheduler_index: int
+    channel: Channel | None = None
+    task: asyncio.Task[None] | None = None
+    unsent_outcomes: list[AttemptReport | AssignmentsReturned] = field(default_factory=list)
+    start_order_count: int = 0
+    last_contact_at: float = field(default_factory=time.monotonic)
+
+    @property
+    def silent_seconds(self) -> float:
+        return time.monotonic() - self.last_contact_at
+
+    @property
+    def retry_seconds(self) -> float:
+        """Grows with the time since the last contact, so a restarted driver is found at once."""
+        return min(max(self.silent_seconds / 20, _MIN_RETRY_SECONDS), _MAX_RETRY_SECONDS)
+
+    def send_outcome(self, message: AttemptReport | AssignmentsReturned) -> None:
+        if self.channel is None:
+            self.unsent_outcomes.append(message)
+        else:
+            self.channel.send_message(message)
 
 
 class Supervisor:
@@ -87,16 +118,20 @@ class Supervisor:
             lambda assignment: self._pool.start_attempt(storage_directory, self._hello.worker_id, assignment)
         )
         self._pool.release_slot = self._queue.release_slot
-        self._pool.resource_units = resource_units or self._pool.resource_units
+        self._pool.resource_units = resource_units or ResourceUnits({})
         self._monitor = StorageMonitor(storage_directory, storage_identity)
-        self._channel: Channel | None = None
+        self._lease = Lease()
+        self._links = {0: _Link(0)}
+        """By scheduler index. That of the lease always exists."""
+        self._lease_moved = asyncio.Event()
         self._proven_epoch: EpochRecord | None = None
         self._environment = Environment()
-        self._unsent_outcomes: list[AttemptReport | AssignmentsReturned] = []
-        self._start_order_count = 0
-        self._last_contact_at = time.monotonic()
         self._is_draining = False
         self._stopped = asyncio.Event()
+
+    @property
+    def _link(self) -> _Link:
+        return self._links[self._lease.scheduler_index]
 
     async def run(self) -> None:
         _logger.info(
@@ -131,8 +166,7 @@ class Supervisor:
 
     def _refuse_assignments(self) -> None:
         self._is_draining = True
-        if self._channel is not None:
-            self._channel.send_message(DrainNotice())
+        self._send_notice(DrainNotice())
         self._return_assignments(self._queue.list_attempt_ids())
 
     def stop(self) -> None:
@@ -146,8 +180,12 @@ class Supervisor:
             _logger.info("the installed packages have changed", extra={"outdated": sorted(environment.outdated_names)})
             self._pool.exclude_used_executors()
         self._environment = msgspec.structs.replace(environment, resources=self._pool.resource_units.counts)
-        if self._channel is not None:
-            self._channel.send_message(EnvironmentNotice(self._environment))
+        self._send_notice(EnvironmentNotice(self._environment))
+
+    def _send_notice(self, notice: DrainNotice | EnvironmentNotice) -> None:
+        """A later connection starts with the current notices."""
+        if self._link.channel is not None:
+            self._link.channel.send_message(notice)
 
     async def _follow_drivers(self) -> None:
         while True:
@@ -155,13 +193,13 @@ class Supervisor:
             if epoch is None:
                 await self._wait_for_new_epoch(epoch)
             else:
-                await run_until_first_exits(self._connect_repeatedly(epoch), self._wait_for_new_epoch(epoch))
+                await run_until_first_exits(self._run_links(epoch), self._wait_for_new_epoch(epoch))
 
     async def _wait_for_new_epoch(self, epoch: EpochRecord | None) -> None:
         logged_reason = None
         while True:
             next_poll_at = time.monotonic() + _EPOCH_POLL_SECONDS
-            await asyncio.sleep(self._get_retry_delay())
+            await asyncio.sleep(self._link.retry_seconds)
             while self._is_driver_answering() and not logged_reason and time.monotonic() < next_poll_at:
                 await asyncio.sleep(0.1)
             await self._monitor.refresh_epoch()
@@ -175,42 +213,70 @@ class Supervisor:
         """A standby that reaches the driver has no other evidence that workers do not."""
         while True:
             await asyncio.sleep(_UNREACHABLE_REPORT_SECONDS)
-            if self._monitor.epoch and time.monotonic() - self._last_contact_at > _UNREACHABLE_REPORT_SECONDS:
+            if self._monitor.epoch and self._link.silent_seconds > _UNREACHABLE_REPORT_SECONDS:
                 with contextlib.suppress(StorageUnavailableError):
                     await run_in_thread(report_unreachable_driver, self._monitor.storage)
 
     def _is_driver_answering(self) -> bool:
-        return self._channel is not None and time.monotonic() - self._last_contact_at < _SUSPECT_DRIVER_SECONDS
+        return self._link.channel is not None and self._link.silent_seconds < _SUSPECT_DRIVER_SECONDS
 
-    def _get_retry_delay(self) -> float:
-        """Grows with the time since the last contact, so a restarted driver is found at once."""
-        return min(max((time.monotonic() - self._last_contact_at) / 20, _MIN_RETRY_SECONDS), _MAX_RETRY_SECONDS)
+    async def _run_links(self, epoch: EpochRecord) -> None:
+        """The scheduler that gets the lease must learn of the running attempts, so its link always starts anew."""
+        self._lease_moved.clear()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for link in self._links.values():
+                    link.task = tasks.create_task(self._connect_repeatedly(link, epoch))
+                while True:
+                    await self._lease_moved.wait()
+                    self._lease_moved.clear()
+                    if self._link.task is not None:
+                        self._link.task.cancel()
+                        await asyncio.wait([self._link.task])
+                    self._link.task = tasks.create_task(self._connect_repeatedly(self._link, epoch))
+        except ExceptionGroup as group:  # The command prints the message of a refusal.
+            raise group.exceptions[0] from None
 
-    async def _connect_repeatedly(self, epoch: EpochRecord) -> None:
+    def _move_lease(self, scheduler_index: int) -> None:
+        _logger.info("moving to another scheduler", extra={"scheduler_index": scheduler_index})
+        self._return_assignments(self._queue.list_attempt_ids())
+        self._lease.move_to(scheduler_index, self._pool.get_attempts())
+        self._links.setdefault(scheduler_index, _Link(scheduler_index)).last_contact_at = time.monotonic()
+        self._lease_moved.set()
+
+    def _is_needed(self, link: _Link) -> bool:
+        has_outcomes = bool(link.unsent_outcomes) and link.silent_seconds < _REPLY_TIMEOUT_SECONDS
+        return has_outcomes or self._lease.needs_scheduler(link.scheduler_index)
+
+    async def _connect_repeatedly(self, link: _Link, epoch: EpochRecord) -> None:
         fields = {"epoch": epoch.epoch, "address": f"{epoch.host}:{epoch.port}"}
-        is_failure_logged = False
-        while True:
+        is_failure_logged, started_at = False, time.monotonic()
+        while self._is_needed(link):
             try:
                 await self._request_storage_proof(epoch)
                 with contextlib.closing(await connect_channel(epoch.host, epoch.port, self._monitor.secret)) as channel:
-                    await self._join_driver(channel)
+                    await self._join_scheduler(link, channel)
                     _logger.info("joined the driver", extra=fields)
                     is_failure_logged = False
                     await run_until_first_exits(
                         self._receive_orders(channel),
-                        self._send_heartbeats(channel),
-                        self._watch_silence(epoch),
+                        self._send_heartbeats(link, channel),
+                        self._watch_silence(link, epoch),
                         self._retry_storage_proof(epoch),
                     )
             except CHANNEL_ERRORS as error:
-                if not is_failure_logged:
+                if not is_failure_logged and self._is_needed(link):
                     _logger.info("no connection to the driver", extra=fields | {"reason": repr(error)})
                 is_failure_logged = True
             finally:
-                if self._channel is not None and not self._stopped.is_set():
+                if link.channel is not None and not self._stopped.is_set():
                     self._pool.clear_read_cache()  # A ClearCacheOrder may be missed while no driver is connected.
-                self._channel = None
-            await asyncio.sleep(self._get_retry_delay())
+                link.channel = None
+            await asyncio.sleep(link.retry_seconds)
+            is_unreachable = min(link.silent_seconds, time.monotonic() - started_at) > _REPLY_TIMEOUT_SECONDS
+            if is_unreachable and link is self._link and link.scheduler_index:  # Its process may be unable to start.
+                self._move_lease(0)
+        del self._links[link.scheduler_index]
 
     async def _request_storage_proof(self, epoch: EpochRecord) -> None:
         storage, secret = self._monitor.storage, self._monitor.secret
@@ -233,56 +299,58 @@ class Supervisor:
             except CHANNEL_ERRORS:  # The driver may only be busy.
                 pass
 
-    async def _join_driver(self, channel: Channel) -> None:
-        reports = (message for message in self._unsent_outcomes if isinstance(message, AttemptReport))
-        attempts = self._pool.get_attempts() + tuple(report.attempt for report in reports)
+    async def _join_scheduler(self, link: _Link, channel: Channel) -> None:
         async with asyncio.timeout(_REPLY_TIMEOUT_SECONDS):
-            await channel.exchange_hello(
-                msgspec.structs.replace(self._hello, running_attempts=attempts, queue=self._queue.get_state())
-            )
-        self._channel, self._start_order_count = channel, 0
-        self._last_contact_at = time.monotonic()
-        if self._is_draining:
+            if link.scheduler_index:
+                await channel.exchange_hello(SchedulerHello(__version__, link.scheduler_index))
+            attempts = self._lease.select_attempts(link.scheduler_index, self._pool.get_attempts())
+            attempts += tuple(item.attempt for item in link.unsent_outcomes if isinstance(item, AttemptReport))
+            queue = self._queue.get_state() if link is self._link else None
+            await channel.exchange_hello(msgspec.structs.replace(self._hello, running_attempts=attempts, queue=queue))
+        link.channel, link.start_order_count, link.last_contact_at = channel, 0, time.monotonic()
+        if self._is_draining or link is not self._link:
             channel.send_message(DrainNotice())
-        channel.send_message(EnvironmentNotice(self._environment))
-        for message in self._unsent_outcomes:
-            channel.send_message(message)
-        self._unsent_outcomes.clear()
+        channel.send_message(EnvironmentNotice(self._environment), *link.unsent_outcomes)
+        link.unsent_outcomes.clear()
 
-    async def _send_heartbeats(self, channel: Channel) -> None:
-        while True:
+    async def _send_heartbeats(self, link: _Link, channel: Channel) -> None:
+        while self._is_needed(link):
             progress, blocked_attempts = self._pool.get_progress(), self._pool.blocked_reads.list_attempts()
             unhealthy_reason, stalls = self._monitor.get_unhealthy_reason(), self._pool.find_stalls()
             channel.send_message(
                 Heartbeat(
-                    progress, unhealthy_reason, blocked_attempts, stalls, self._start_order_count, time.monotonic()
+                    progress, unhealthy_reason, blocked_attempts, stalls, link.start_order_count, time.monotonic()
                 )
             )
             await asyncio.sleep(HEARTBEAT_SECONDS)
+        channel.end_sending()  # The scheduler closes the connection once it has read the last report.
+        await asyncio.Event().wait()
 
-    async def _watch_silence(self, epoch: EpochRecord) -> None:
+    async def _watch_silence(self, link: _Link, epoch: EpochRecord) -> None:
         """Raises TimeoutError once the connection is useless. Closing that of a busy driver would lose attempts."""
-        while (silent_seconds := time.monotonic() - self._last_contact_at) < _MAX_SILENCE_SECONDS:
-            if silent_seconds > _REPLY_TIMEOUT_SECONDS and await self._is_unregistered(epoch):
+        while (silent_seconds := link.silent_seconds) < _MAX_SILENCE_SECONDS:
+            if silent_seconds > _REPLY_TIMEOUT_SECONDS and await self._is_unregistered(link, epoch):
                 break
             await asyncio.sleep(_REGISTRATION_POLL_SECONDS)
         raise TimeoutError(f"the driver has not answered for {silent_seconds:.0f} s")
 
-    async def _is_unregistered(self, epoch: EpochRecord) -> bool:
+    async def _is_unregistered(self, link: _Link, epoch: EpochRecord) -> bool:
         """Asks on a second connection. Returns False if the driver does not answer there either."""
+        request = WorkerRegistrationRequest(self._hello.worker_id, link.scheduler_index)
         with contextlib.suppress(*CHANNEL_ERRORS):
             async with (
                 asyncio.timeout(_REPLY_TIMEOUT_SECONDS),
                 connect_as_client(epoch.host, epoch.port, self._monitor.secret) as channel,
             ):
-                return not await channel.send_request(WorkerRegistrationRequest(self._hello.worker_id), bool)
+                return not await channel.send_request(request, bool)
         return False
 
     async def _receive_orders(self, channel: Channel) -> None:
+        (link,) = (link for link in self._links.values() if link.channel is channel)
         while True:
             message = await channel.receive_message(_MESSAGE_DECODER)
-            self._last_contact_at = time.monotonic()
-            self._start_order_count += isinstance(message, StartOrder)
+            link.last_contact_at = time.monotonic()
+            link.start_order_count += isinstance(message, StartOrder)
             if isinstance(message, StopOrder):
                 self._pool.abort_attempt(message.attempt_id, "the driver stopped the attempt")
             elif isinstance(message, PrefixOrder):
@@ -293,26 +361,25 @@ class Supervisor:
                 self._pool.clear_read_cache()
             elif isinstance(message, RecallOrder):
                 self._return_assignments(message.attempt_ids)
-            elif isinstance(message, StartOrder) and self._is_draining:
+            elif isinstance(message, MoveOrder) and link is self._link:
+                self._move_lease(message.scheduler_index)
+            elif isinstance(message, StartOrder) and (self._is_draining or link is not self._link):
                 channel.send_message(AssignmentsReturned((message.assignment.attempt.attempt_id,)))
             elif isinstance(message, StartOrder):
                 self._queue.add_assignment(message.assignment, message.job_slot_count)
 
     def _return_assignments(self, attempt_ids: Iterable[str]) -> None:
         if attempt_ids := self._queue.remove_assignments(attempt_ids):
-            self._send_outcome(AssignmentsReturned(attempt_ids))
-
-    def _send_outcome(self, message: AttemptReport | AssignmentsReturned) -> None:
-        if self._channel is None:
-            self._unsent_outcomes.append(message)
-        else:
-            self._channel.send_message(message)
+            self._link.send_outcome(AssignmentsReturned(attempt_ids))
 
     def _report_attempt(self, report: AttemptReport) -> None:
         """A report that a dying connection loses is harmless: the next attempt finds the task's record."""
         if report.failure is not None and report.failure.kind != "aborted":  # The next ones could fail likewise.
             self._return_assignments(self._queue.list_attempt_ids())
-        self._send_outcome(report)
+        link = self._links[self._lease.end_attempt(report.attempt.attempt_id)]
+        link.send_outcome(report)
+        if link is not self._link:
+            self._link.send_outcome(AssignmentsReturned((report.attempt.attempt_id,)))
         self._queue.release_slot(report.attempt)
         if self._is_draining and not self._pool.get_attempts():
             self._stopped.set()

@@ -12,9 +12,9 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from partita.control.descriptors import ACCEPT_BATCH_SIZE, get_unauthenticated_connection_limit
+from partita.control.descriptors import get_accept_batch_size, get_unauthenticated_connection_limit
 from partita.control.process import run_in_thread
-from partita.driver.active_driver import ActiveDriver
+from partita.driver.coordinator import Coordinator
 from partita.driver.web.access import create_access_middleware
 from partita.driver.web.job_index import JobIndex, count_runs, read_stored_status
 from partita.driver.web.metrics import format_metrics
@@ -45,7 +45,7 @@ _LOST_WORKER_ALERT_SECONDS = 3600.0
 
 @contextlib.asynccontextmanager
 async def serve_web(
-    listener: socket.socket, get_secret: Callable[[], bytes], get_driver: Callable[[], ActiveDriver | None]
+    listener: socket.socket, get_secret: Callable[[], bytes], get_driver: Callable[[], Coordinator | None]
 ) -> AsyncIterator[None]:
     """get_driver returns None while this process is a standby."""
     routes = _Routes(get_driver)
@@ -66,7 +66,7 @@ async def serve_web(
     try:
         create_handler = partial(_create_handler, runner)
         server = await asyncio.get_running_loop().create_server(
-            create_handler, sock=listener, backlog=ACCEPT_BATCH_SIZE
+            create_handler, sock=listener, backlog=get_accept_batch_size()
         )
         listener.listen(socket.SOMAXCONN)
         with contextlib.closing(server):
@@ -85,7 +85,7 @@ def _create_handler(runner: web.AppRunner) -> asyncio.Protocol:
 
 
 class _Routes:
-    def __init__(self, get_driver: Callable[[], ActiveDriver | None]) -> None:
+    def __init__(self, get_driver: Callable[[], Coordinator | None]) -> None:
         self._get_driver = get_driver
         self._job_index = JobIndex()
         self._record_reads: dict[str, asyncio.Future[dict[str, object]]] = {}
@@ -100,11 +100,10 @@ class _Routes:
         if driver is None:
             body = format_metrics(None, [], [])
         else:
-            scheduler = driver.scheduler
             alert_start = driver.get_time() - _LOST_WORKER_ALERT_SECONDS
-            workers = scheduler.list_worker_statuses() + scheduler.list_lost_workers(since=alert_start)
+            workers = driver.list_worker_statuses() + driver.list_lost_workers(since=alert_start)
             body = format_metrics(
-                driver.epoch.epoch, scheduler.list_job_statuses(), workers, scheduler.list_states_without_status()
+                driver.epoch.epoch, driver.list_job_statuses(), workers, driver.list_states_without_status()
             )
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
@@ -113,14 +112,14 @@ class _Routes:
         return _build_json_response(
             epoch=driver.epoch.epoch,
             storage_directory=driver.storage.directory,
-            workers=driver.scheduler.list_worker_statuses(),
-            lost_workers=driver.scheduler.list_lost_workers(),
+            workers=driver.list_worker_statuses(),
+            lost_workers=driver.list_lost_workers(),
         )
 
     async def list_jobs(self, request: web.Request) -> web.Response:
         """Unfinished jobs come first, then the latest submissions."""
         driver = self._require_driver()
-        jobs = await self._job_index.list_jobs(driver.storage, driver.scheduler.list_job_statuses())
+        jobs = await self._job_index.list_jobs(driver.storage, driver.list_job_statuses())
         matches = [job for job in jobs if job.matches_search(request.query.get("search", ""))]
         matches.sort(key=lambda job: (job.status.state in FINAL_JOB_STATES, -(job.submitted_at or math.inf)))
         return _build_json_response(
@@ -134,8 +133,8 @@ class _Routes:
     async def get_job(self, request: web.Request) -> web.Response:
         """status is null for a job that this driver does not hold."""
         driver, job_id = self._require_driver(), request.match_info["job_id"]
-        timeline = [msgspec.structs.asdict(attempt) for attempt in driver.scheduler.get_timeline(job_id)]
-        status = driver.scheduler.get_job_status(job_id)
+        timeline = [msgspec.structs.asdict(attempt) for attempt in await driver.get_timeline(job_id)]
+        status = await driver.get_job_status(job_id)
         return _build_json_response(now=driver.get_time(), status=status, timeline=timeline)
 
     async def get_job_records(self, request: web.Request) -> web.Response:
@@ -154,7 +153,7 @@ class _Routes:
         except PartitaError as error:
             raise web.HTTPServiceUnavailable(text=str(error)) from error
 
-    def _require_driver(self) -> ActiveDriver:
+    def _require_driver(self) -> Coordinator:
         driver = self._get_driver()
         if driver is None:
             raise web.HTTPServiceUnavailable(text="This driver is a standby. `partita status` names the active one.")

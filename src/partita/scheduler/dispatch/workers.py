@@ -7,7 +7,9 @@ from dataclasses import dataclass, field
 from itertools import chain, islice
 from typing import Literal
 
+import msgspec
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from partita.model.functions import Resources
 from partita.model.requirements import Environment, Requirements
@@ -41,6 +43,8 @@ class Worker:
     confirmations: deque[ConfirmRecord] = field(default_factory=deque)
     """Only the first is in flight, because its success spares the others."""
     environment: Environment = field(default_factory=Environment)
+    environment_digest: int | None = None
+    """See LeasedWorker."""
     busy_slot_count: int = 0
     busy_resources: Counter[str] = field(default_factory=Counter)
     reported_busy_slot_count: int = 0
@@ -284,6 +288,8 @@ class WorkerPool(WorkerGroup):
     def set_environment(self, worker: Worker, environment: Environment) -> None:
         """Requirements share a group until a worker meets only some of them."""
         worker.environment = environment
+        content = msgspec.msgpack.encode(environment, order="deterministic")
+        worker.environment_digest = 0 if environment.resources else xxh3_64_intdigest(content)
         met_groups = {key: group for key, group in self._groups.items() if not key.list_unmet(environment)}
         unmet_groups = dict.fromkeys(group for key, group in self._groups.items() if key not in met_groups)
         for group in unmet_groups:
