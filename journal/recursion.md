@@ -46,6 +46,29 @@ Single runs on 4 cores of a machine with a load average of 70 on 32 cores, local
 | Label propagation over 2 million edges and 1 million keys, with at most 40 changes after the third iteration | 41 | 0.25 s |
 | Reachability over 36 million edges (576 MB), with one new row in each iteration | 41 | 0.9 s |
 
-The second misses the target of 0.3 s. Each task reads its range of the invariant exchange even if the previous iteration has no
-row in that range, because the ledger compares the rows that a stage read with those that were written. Skipping such tasks
-needs an exception in the ledger, and was not tried.
+The second missed the target of 0.3 s. Each task read its whole range of the invariant exchange, because the ledger compares the
+rows that a stage read with those that were written.
+
+## Skipping blocks
+
+| Option | Result |
+|---|---|
+| Skip a task whose range has no changed row | Not built. The ledger would need an exception, and one change would still read a whole range. |
+| Skip blocks, and compare only row counts | Not built. It would weaken the ledger. |
+| Remember each block's checksum in the executor | Not built. Every executor would read everything once, so a large cluster would gain nothing. |
+| **Store each block's fingerprint in the index, and add it to the ledger when the block is skipped** | Below |
+
+Reachability over 36 million edges on 4 idle cores, in three alternating runs: an iteration took 0.53, 0.58 and 0.63 s before, and
+0.25, 0.26 and 0.28 s after. The job read 57.5 GB of exchanges before, and 10.5 GB after. Those remaining 256 MB for each
+iteration are probably the blocks that cross a task's boundary, whose fingerprints cover two tasks' rows. Each iteration still
+starts 20 tasks, because the scheduler sizes them by all their input.
+
+## What the rejected options would cost
+
+These are estimates from measured parts, not runs of those options.
+
+| Option | Measured part | For 41 iterations |
+|---|---|---|
+| A job for each iteration | The client-side recipe took 9 s for 13 rounds of a 100,000-edge chain: 0.7 s a round, with almost no data | 28 s before any read, against 11 s in all |
+| A fixed number of unrolled iterations | 60 chained deduplications plan in 9.7 s | Minutes to plan the limit of 1,000, and 959 needless iterations |
+| Reloading the job | None | 861 verifications of an iteration instead of 41 |

@@ -48,3 +48,17 @@ The budget ends the search of the 12 inserts early, so that plan may exchange te
 300 statements that each replace one table exceeded Python's recursion limit. A table is now written once its chain of operators
 is deeper than 100, and a fetch repeats no longer chain. They plan in 10 s, as 8 stages. Binding tokenized every statement for
 each statement, which took two thirds of the binder's time until the result was cached.
+
+## Whole pipelines
+
+`docs/performance.md` has the example: 3.5 times as fast as DuckDB, but with only 1.35 times less CPU time. DuckDB kept under three
+of its eight threads busy; the cause was not profiled. Two other scripts, one run each on 4 cores of a loaded machine:
+
+| Script | Partita | DuckDB | CPU seconds | Exchanged |
+|---|---|---|---|---|
+| The example over 532 MB of JSON Lines | 18.6 s | 34.4 s | 62 against 67 | 785 MB |
+| 1.5 GB, lines rebuilt with `string_agg`, MinHash after that, label propagation | 52.3 s | 56.0 s | 192 against 151 | 4.5 GB |
+
+The second misses the target of 1.3. Its one step that changes the text writes it three times: as lines for the anti join, as lines
+for the aggregate, and as pages. It needs a join strategy that is chosen after the frequent lines are counted. Neither script
+retains its MinHash bands: the first stores them with the text, and the second computes them from changed text.

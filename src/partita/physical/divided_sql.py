@@ -156,6 +156,8 @@ class _Rewriter:
         def rewrite_key(key: SortKey) -> SortKey:
             if not self._is_wide(key.attribute) or not is_merge_sortable(key.attribute.type):
                 return key
+            if get_fixed_width(key.attribute.type):  # Only a wrong estimate makes it wide, and fill subtracts its key.
+                return key
             if key.attribute.type in _TEXT_TYPES:
                 return replace(key, attribute=self._define_reference(key.attribute, is_ordered=True))
             return SortKey(self._define_reference(build_sort_key([key]), is_ordered=True))
