@@ -105,7 +105,7 @@ class Election:
     async def _wait_for_takeover_time(self) -> None:
         while True:
             slept_at = time.monotonic()
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(min(max(self._takeover_at - slept_at, _POLL_SECONDS / 10), _POLL_SECONDS))
             now = time.monotonic()
             if now - slept_at > TAKEOVER_SECONDS / 2:  # This process was paused, so the silence proves nothing.
                 self._takeover_at = max(self._takeover_at, now + TAKEOVER_SECONDS)

@@ -3,6 +3,7 @@
 import heapq
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import NamedTuple
 
 from partita.model.errors import CorruptRecordError, EarlierReleaseError, JobNotFoundError, StorageUnavailableError
@@ -198,7 +199,9 @@ class JobStore:
                 for record in _read_checkpoints(directory, all_names)
             }
             names = [name for name in all_names if name.endswith(suffixes) and name not in copies]
-            contents = directory.run_parallel(lambda name: read_task_content(directory, name), names)
+            contents = directory.run_parallel(
+                lambda name: read_task_content(directory, name), names, is_latency_bound=True
+            )
         saved_work = SavedWork([copies[name] for name in all_names if name in copies], {})
         for name, data in zip(names, contents, strict=True):
             if data is None:
@@ -349,16 +352,16 @@ def _sort_names(names: Sequence[str]) -> list[str]:
 
 
 def _read_checkpoints(directory: Storage, names: Sequence[str]) -> list[TaskRecord]:
-    """An incomplete or damaged checkpoint is ignored."""
-
-    def read_checkpoint(name: str) -> list[TaskRecord]:
-        try:
-            return decode_record(name, read_recomputable_record(directory, name) or b"", list[TaskRecord])
-        except RECOMPUTABLE_RECORD_ERRORS:
-            return []
-
+    """An incomplete or damaged checkpoint is ignored. Decoding in 32 threads would starve a driver's event loop."""
     checkpoint_names = [name for name in names if name.endswith(layout.CHECKPOINT_SUFFIX)]
-    return [record for records in directory.run_parallel(read_checkpoint, checkpoint_names) for record in records]
+    contents = directory.run_parallel(
+        partial(read_recomputable_record, directory), checkpoint_names, is_latency_bound=True
+    )
+    records: list[TaskRecord] = []
+    for name in reversed(checkpoint_names):
+        with suppress(*RECOMPUTABLE_RECORD_ERRORS):
+            records += decode_record(name, contents.pop() or b"", list[TaskRecord])
+    return records
 
 
 def _decode_task_record(task_id: str, generation: int, data: bytes) -> TaskRecord:
