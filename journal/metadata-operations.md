@@ -57,6 +57,21 @@ The master's operations for one input file fell from 10 to 8.
 The target of 25 s was met before this work, so the second listing and the wait of 2 s stay. The profile of the large listing is flat:
 two passes of 38 s, 26 s of set operations and 20 s of hashes.
 
+### Many small directories
+
+On [400 machines](time-breakdown.md), listing 1,600 directories of two files took 15 to 37 s. On a local MooseFS with round trips of 3 ms, 32 and 128 threads
+were equally fast: 1,600 lookups took 0.7 s, so **the mount serves only about ten requests at a time**, which is libfuse's default. `mfsmount` has no option for
+it. Only fewer requests help. A directory costs three for each of the two listings, and cost 4.6 more for the versions of its files.
+
+| Change | Seconds |
+|---|---|
+| The thread that lists a small directory also reads its files' versions, which the open listing answers | The submission took 7.0, 6.9 and 7.5 instead of 10.2, 9.6 and 11.1, on busy cores |
+| Each thread holds the parent's listing, which spares the lookup | One pass took 1.6 and 1.8 instead of 2.4 and 2.1. Not kept: a listing that is held for seconds answers with old entries. |
+| Overlapping the wait of 2 s for recent files with the second listing | Not built. The watermark's proof needs a pass that starts after the wait. |
+
+The commit of 1,600 files that tasks have linked takes 0.7 s there, so the 14 to 24 s on those machines were probably all the check for late writes, which
+is gone. If the driver has to link them, as when it cannot use the tasks' directory, it takes 14 s, because Linux locks a directory for each link.
+
 ## Kept files
 
 Above 2,000 files, a table gets one more source, whose snapshot tasks wait for the last stage. They only confirm files. The driver

@@ -1,10 +1,14 @@
 """The operations that the master counts for the steps that a job repeats for each task or file."""
 
+import math
+import os
 from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from partita.files.stores import select_store
+from partita.sources.input_files import match_patterns
+from partita.sources.resolved_inputs import ResolvedInputs
 from partita.storage.cleanup import remove_tree
 from partita.storage.interface import read_file_sizes
 from partita.storage.mount import initialize_storage
@@ -70,3 +74,21 @@ def test_open_file_notices_a_change_on_another_mount_in_one_operation(instance):
         assert readers[1].is_unchanged()  # Its attributes are now cached.
         (other_root / "inputs/1").write_text("rewritten")
         assert not readers[1].is_unchanged()
+
+
+def test_listing_of_many_directories_reads_current_versions_without_lookups(instance):
+    service, (root, other_root) = instance
+    names = [f"days/{index // 5}/{index}.csv" for index in range(FILE_COUNT)]
+    for name in names:
+        (other_root / name).parent.mkdir(parents=True, exist_ok=True)
+        (other_root / name).write_text("a")
+    (other_root / "days/0/link.csv").symlink_to("1.csv")
+    assert (root / names[0]).stat().st_size == 1  # This mount now caches the size.
+    os.truncate(other_root / names[0], 7)
+    matches = match_patterns("csv", [f"{root}/days/*/*.csv"], False, "", math.inf)
+    sizes = {path.removeprefix(f"{root}/"): item.version.size_bytes for path, item in matches.metadata.items()}
+    assert sizes == dict.fromkeys(names, 1) | {names[0]: 7}
+    initial_count = service.read_operation_counts()["lookup"]
+    listing = ResolvedInputs().list_files(("csv", (f"{root}/days/*/*.csv",), False))
+    assert service.read_operation_counts()["lookup"] - initial_count < FILE_COUNT
+    assert sum(file.planned_version.size_bytes for file in listing.files) == FILE_COUNT + 6 + 1

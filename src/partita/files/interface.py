@@ -36,6 +36,8 @@ class DirectoryListing:
     dangling_names: list[str] = field(default_factory=list)
     entry_ids: MutableSequence[int] = field(default_factory=lambda: array("Q"))
     """For each of file_names, a number that differs for every other file that exists at the same time."""
+    metadata: dict[str, ObjectMetadata] = field(default_factory=dict)
+    """By name: what read_metadata would have returned for some files, if that took no further round trip."""
 
 
 class VersionMismatchError(InputFileError):

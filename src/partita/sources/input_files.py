@@ -53,6 +53,8 @@ class Matches:
     max_entry_count: int = field(default=0, compare=False)
     entry_ids: Sequence[int] = field(default=(), compare=False)
     """Empty, or parallel to paths. The client need not read the version of a file whose id is not 0."""
+    metadata: dict[str, ObjectMetadata] = field(default_factory=dict, compare=False)
+    """What the listings have read of the files in the directories of the matches, by absolute path."""
     has_globs: bool = False
     has_only_globs: bool = True
 
@@ -97,6 +99,9 @@ def match_patterns(
             ]
         path_groups.append(paths)
         matches.expanded_paths += paths
+        for parent, listing in expansion.listings.items():
+            for name, item in listing.metadata.items():
+                matches.metadata[(parent if parent.startswith("/") else directory + parent) + name] = item
         matches.has_globs |= expansion.glob is not None
         matches.has_only_globs &= expansion.glob is not None
         matches.max_entry_count = max(matches.max_entry_count, expansion.max_entry_count)

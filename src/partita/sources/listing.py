@@ -401,5 +401,6 @@ def _omit_internal_directories(listing: DirectoryListing | None) -> _DirectoryEn
         listing.symlink_names - internal_names,
         listing.dangling_names,
         listing.entry_ids,
+        listing.metadata,
         sorted(name for name in internal_names if name.startswith(REPLACEMENT_MARKER_PREFIX)),
     )

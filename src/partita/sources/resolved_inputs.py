@@ -169,6 +169,8 @@ class ResolvedInputs:
 
     def _read_matches(self, matches: Matches, paths: Iterable[str]) -> None:
         new_paths = [path for path in paths if path not in self._metadata]
+        self._metadata |= {path: matches.metadata[path] for path in new_paths if path in matches.metadata}
+        new_paths = [path for path in new_paths if path not in self._metadata]
         self._metadata |= read_metadata(new_paths, matches.max_entry_count, trusts_directories=matches.has_only_globs)
 
     def _can_defer_versions(self, matches: Matches) -> bool:
@@ -205,7 +207,7 @@ class ResolvedInputs:
             paths, is_strict = names.collect_paths(), pass_count <= _STRICT_PASS_COUNT
             new_paths, removed_paths = paths - previous_paths, previous_paths - paths
             checked_paths = (current.keys() - removed_paths) | new_paths
-            current = self._read_current_metadata(checked_paths)
+            current = self._read_current_metadata(checked_paths, names)
             removed_paths |= checked_paths - current.keys()
             paths -= removed_paths
             rewritten_paths = self._select_rewritten_paths(current)
@@ -254,9 +256,13 @@ class ResolvedInputs:
             {arguments: list_engine_matches(*arguments) for arguments in names.engine_matches},
         )
 
-    def _read_current_metadata(self, paths: set[str]) -> dict[str, ObjectMetadata]:
+    def _read_current_metadata(self, paths: set[str], names: _Names) -> dict[str, ObjectMetadata]:
+        """names must be new."""
+        listed = {
+            path: item for each in names.matches.values() for path, item in each.metadata.items() if path in paths
+        }
         entry_count = max((matches.max_entry_count for matches in self._matches.values()), default=0)
-        return read_metadata(sorted(paths), entry_count, skips_missing=True)
+        return listed | read_metadata(sorted(paths - listed.keys()), entry_count, skips_missing=True)
 
 
 def list_input_files(file_format: str, patterns: Iterable[str], allows_empty_pattern: bool = False) -> Listing:

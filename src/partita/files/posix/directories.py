@@ -8,20 +8,36 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
-from partita.files.interface import DirectoryListing
+from partita.files.interface import DirectoryListing, ObjectMetadata
+from partita.files.posix.file_systems import is_fuse_directory
+from partita.files.posix.revalidation import revalidate_entry
+from partita.files.posix.versions import build_metadata
+from partita.model import thresholds
 
 _THREAD_COUNT = 32
 _MAX_OPEN_DIRECTORY_COUNT = 256
+_MAX_METADATA_COUNT = 256
+"""Of one directory. For a larger one, the second listing by read_metadata costs little for each file."""
+_OpenDirectory = tuple[Iterator[os.DirEntry[str]], dict[str, ObjectMetadata]]
 
 
 def list_directories(directories: Sequence[str]) -> list[DirectoryListing | None]:
-    """See ObjectStore.list_directories."""
+    """See ObjectStore.list_directories. Many small directories on FUSE also get their metadata.
+
+    Such a mount serves ten requests at a time, so each further round trip for each directory adds to the wall time.
+    """
     listings: list[DirectoryListing | None] = []
+    metadata_count, start, count = 0, 0, _THREAD_COUNT
+    if len(directories) >= _THREAD_COUNT and is_fuse_directory(os.path.abspath(directories[0])):
+        metadata_count = min(thresholds.MAX_VERSIONED_FILE_COUNT // len(directories), _MAX_METADATA_COUNT)
     with ThreadPoolExecutor(_THREAD_COUNT) as pool:
-        for start in range(0, len(directories), _MAX_OPEN_DIRECTORY_COUNT):
+        while batch := directories[start : start + count]:
             # Threads overlap only the first round trip. They would contend for the GIL at every further entry.
-            iterators = list(pool.map(_open_directory, directories[start : start + _MAX_OPEN_DIRECTORY_COUNT]))
-            listings += (None if iterator is None else _classify_entries(iterator) for iterator in iterators)
+            items = list(pool.map(_open_directory, batch, itertools.repeat(metadata_count)))
+            listings += (item and _classify_entries(*item) for item in items)
+            if sum(len(item.file_names) for item in listings[start:] if item) > metadata_count * len(batch):
+                metadata_count = 0
+            start, count = start + count, _MAX_OPEN_DIRECTORY_COUNT
     return listings
 
 
@@ -38,17 +54,29 @@ def hold_listing(descriptor: int) -> Iterator[None]:
         yield
 
 
-def _open_directory(directory: str) -> Iterator[os.DirEntry[str]] | None:
+def _open_directory(directory: str, metadata_count: int) -> _OpenDirectory | None:
     """Reads the first entry, and with it the C library's first buffer of entries. Returns None after ENOENT."""
     try:
         iterator = os.scandir(directory or ".")
     except (FileNotFoundError, NotADirectoryError):
         return None
-    return itertools.chain(list(itertools.islice(iterator, 1)), iterator)
+    entries, metadata = [], {}
+    with ExitStack() as stack:
+        descriptor = None
+        for entry in itertools.islice(iterator, max(metadata_count, 1)):
+            entries.append(entry)
+            with suppress(OSError):  # read_metadata reports it.
+                if metadata_count and entry.is_file(follow_symlinks=False):
+                    if descriptor is None:
+                        stack.callback(os.close, descriptor := os.open(directory or ".", os.O_PATH))
+                    revalidate_entry(entry.name, descriptor)  # iterator is still open, as in hold_listing.
+                    if stat.S_ISREG((status := os.lstat(entry.name, dir_fd=descriptor)).st_mode):
+                        metadata[entry.name] = build_metadata(status, status)
+    return itertools.chain(entries, iterator), metadata
 
 
-def _classify_entries(iterator: Iterator[os.DirEntry[str]]) -> DirectoryListing:
-    listing = DirectoryListing()
+def _classify_entries(iterator: Iterator[os.DirEntry[str]], metadata: dict[str, ObjectMetadata]) -> DirectoryListing:
+    listing = DirectoryListing(metadata=metadata)
     for entry in iterator:
         if entry.is_file():
             listing.file_names.append(entry.name)
