@@ -52,7 +52,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a new directory")
     parser.add_argument("--rows", type=int, default=100_000)
     parser.add_argument("--row-seconds", type=float, default=0.001)
-    parser.add_argument("--cases", nargs="+", default=["resources", "cache"])
+    parser.add_argument("--cases", nargs="+", default=["resources", "slow", "cache"])
     arguments = parser.parse_args()
     (directory := arguments.directory.absolute()).mkdir()
     for index in range(10):
@@ -65,6 +65,12 @@ def main() -> None:
         pages, options = f"FROM '{directory}/pages/*.parquet'", {"resources": {"gpu": 1}, "batch_size": 64}
         if "resources" in arguments.cases:
             run_job(cluster, "resources", pages, arguments.row_seconds, **options)
+        if "slow" in arguments.cases:
+            for file_count in (8, 1):
+                for index in range(file_count):
+                    bounds = (16_384 * i // file_count for i in (index, index + 1))
+                    write_pages(directory / f"short{file_count}/{index}.parquet", *bounds, 1)
+                run_job(cluster, f"slow-in-{file_count}-files", f"FROM '{directory}/short{file_count}/*.parquet'", 0.02)
         if "cache" in arguments.cases:
             options |= {"cache": True, "version": "1"}
             run_job(cluster, "first-night", pages, arguments.row_seconds, **options)

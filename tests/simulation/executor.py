@@ -107,6 +107,8 @@ class TaskExecutor:
         stage = self._plan.stages[task.stage_index]
         relations = self._read_inputs(task)
         input_row_counts = {name: len(rows) for name, rows in relations.items()}
+        if task.row_part != (0, 1):
+            relations["rows"] = [row for row in relations["rows"] if row[1] % task.row_part[1] == task.row_part[0]]
         kept_files = self._omit_written_rows(task, relations) if task.superseded else ()
         rows = list(self._workload.stage_functions[task.stage_index](relations))
         if not self._workload.has_stable_row_order:

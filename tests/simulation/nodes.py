@@ -43,6 +43,7 @@ _HEARTBEAT_SECONDS = 1.0
 _POLL_SECONDS = 3.0
 _SUBTASK_FAILURE_PROBABILITY = 0.02
 _EARLY_RELEASE_PROBABILITY = 0.3
+_SLOW_FUNCTION_PROBABILITY = 0.05
 _PREFIX_PROBABILITY = 0.4
 WorkerCommand = commands.StartAttempt | commands.RecallAssignments | commands.StopAttempt
 
@@ -219,6 +220,8 @@ class Worker:
         self.prefix_attempt_ids: set[str] = set()
         self._workloads: dict[tuple[str, str], Workload] = {}
         """Stands for the cache of plans."""
+        self._call_times: dict[str, float] = {}
+        """When each attempt of a slow function began. Its progress rises."""
         self._has_stale_view = False
         self._unsent_reports: list[events.Event] = []
         world.kernel.call_later(world.random.random() * 0.1, self.process, self._send_heartbeat)
@@ -280,7 +283,9 @@ class Worker:
             self._join_driver(driver)
         if self.connection is not None:
             is_unhealthy = now < self.storage.mount.unavailable_until - 2 * _HEARTBEAT_SECONDS
-            progress = dict.fromkeys(self.attempts, 0.1)
+            progress = {
+                key: (now - self._call_times[key]) / 30 if key in self._call_times else 0.1 for key in self.attempts
+            }
             heartbeat = events.HeartbeatReceived(self.worker_id, progress, "mount hangs" if is_unhealthy else None)
             if self._world.has_backlog:
                 heartbeat = replace(heartbeat, start_order_count=self.connection.start_order_count, sent_at=now)
@@ -350,6 +355,10 @@ class Worker:
         if (workload := self._workloads.get(key := (attempt.job_id, attempt.submission_id))) is None:
             workload = self._workloads[key] = world.find_workload(store.read_spec())
         is_slow = random.random() < rates.slow_attempt
+        if assignment.has_functions:
+            world.counters["row part"] += assignment.task.row_part != (0, 1)
+            if random.random() < _SLOW_FUNCTION_PROBABILITY:
+                is_slow, self._call_times[attempt.attempt_id] = True, world.kernel.now
         world.kernel.sleep(random.uniform(2, 20) if is_slow else random.uniform(0.01, 0.4))
         if random.random() < rates.memory_failure / attempt.slot_count:
             return AttemptFailure("memory", "injected")

@@ -10,6 +10,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from partita.model.plan import ExchangeInput, Stage
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import PROFILES, FaultInjector
 from tests.simulation.kernel import Violation
@@ -26,6 +27,11 @@ class ScheduleResult(NamedTuple):
     counters: Counter[str]
 
 
+def _has_part_filter(stage: Stage) -> bool:
+    """A simulated stage has no steps."""
+    return bool(stage.function_names and stage.is_row_wise and not isinstance(stage.inputs[0], ExchangeInput))
+
+
 @contextmanager
 def create_world(seed: int, is_verbose: bool = False) -> Iterator[World]:
     world = World(seed, is_verbose)
@@ -33,6 +39,7 @@ def create_world(seed: int, is_verbose: bool = False) -> Iterator[World]:
         mock.patch("time.time", lambda: world.kernel.now),
         mock.patch("partita.storage.publisher.time", world.kernel),  # For its sleep.
         mock.patch("partita.driver.heartbeat_filter._MIN_WAITING_WORKER_COUNT", 1),
+        mock.patch.object(Stage, "has_part_filter", property(_has_part_filter)),
         # No simulated fault causes a ledger mismatch, so a rescan would only hide a bug.
         mock.patch("partita.scheduler.graph.topology.discard_consumed_runs", return_value=False),
     ):

@@ -1,4 +1,4 @@
-"""Stages that need resources keep the guarantees, and no worker is asked for more units than it has."""
+"""Slow stages that need resources keep the guarantees, and no worker is asked for more units than it has."""
 
 from collections import Counter
 
@@ -14,4 +14,4 @@ def test_guarantees_hold_with_functions(has_state: bool, seed_count: int) -> Non
     results = [run_schedule(seed, has_prefixes=bool(seed % 2), **options) for seed in range(seed_count)]
     assert {result.seed: result.violation for result in results if result.violation} == {}
     counters = sum((result.counters for result in results), Counter())
-    assert counters["resource attempt"] and not counters["refused resource attempt"]
+    assert counters["resource attempt"] and counters["row part"] and not counters["refused resource attempt"]

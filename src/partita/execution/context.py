@@ -21,6 +21,13 @@ class TaskCounters:
     """Decoded bytes that have passed through the task. Increases for as long as the attempt makes progress."""
     expected_progress_bytes: int = 0
     """An estimate of the final value of progress_bytes."""
+    expected_row_count: float = 0.0
+    """Of the task's first exchange."""
+
+
+def limit_progress(share: float) -> float:
+    """Keeps rising toward 1 if the estimate of the total was too low."""
+    return 0.9 * share if share <= 1 else 1 - 0.1 / share
 
 
 @dataclass(slots=True)
@@ -69,11 +76,10 @@ class TaskContext:
 
     @property
     def progress(self) -> float:
-        """The estimated share of the task that is done. It keeps rising toward 1 if the estimate was too low."""
+        """The estimated share of the task that is done."""
         if not self.counters.expected_progress_bytes:
             return 0.0
-        share = self.counters.progress_bytes / self.counters.expected_progress_bytes
-        return 0.9 * share if share <= 1 else 1 - 0.1 / share
+        return limit_progress(self.counters.progress_bytes / self.counters.expected_progress_bytes)
 
     def allocate_file_path(self, suffix: str, prefix: str = "") -> str:
         """Returns a new path relative to job_directory, such as "PREFIX-0.parquet", and counts the file as created.

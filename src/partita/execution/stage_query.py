@@ -42,6 +42,7 @@ from partita.model import thresholds
 from partita.model.ledger import RowSetChecksum
 from partita.model.plan import (
     ALL_KEYS,
+    PART_VARIABLES,
     Column,
     ColumnBypass,
     DividedSql,
@@ -77,6 +78,8 @@ class StageQuery:
         # Only a memory failure reveals that the sorted rows are far wider than the inputs.
         self._has_failed_sort = isinstance(self._stage.strategy, ExternalSort) and context.memory_failure_count > 0
         self._cursor = pipeline.session.get_cursor("stage")
+        for name, value in zip(PART_VARIABLES, task.row_part, strict=True) if self._stage.has_part_filter else ():
+            self._cursor.connection.execute(f"SET VARIABLE {name} = {value}")
         self._context = context
         self._budget = context.budget
         self._readers: dict[ExchangeInput, ExchangeReader] = {}
@@ -169,6 +172,8 @@ class StageQuery:
         input_bytes = input_bytes or sum(  # A text file has no known row count.
             split.file.size_bytes for splits in self._task.file_splits.values() for split in splits
         )
+        for reader in itertools.islice(self._readers.values(), 1):
+            self._context.counters.expected_row_count = reader.estimate_row_count(self._task.key_range)
         # Rows are counted again when they are written to an exchange.
         self._context.counters.expected_progress_bytes = input_bytes * (1 if self._routing_key is None else 2)
 

@@ -17,6 +17,8 @@ POSITIONED_PREFIX = "__partita_positioned_"
 RETRIED_PREFIX = "__partita_retried_"
 """Names the variant of a cached function for the arguments that gave NULL before. Its errors count towards no limit."""
 DEFAULT_MAX_ERROR_SHARE = 0.1
+MAX_BATCH_SIZE = 2048
+"""DuckDB's vector size."""
 Resources = tuple[tuple[str, int], ...]
 """Sorted pairs of a resource's name, such as "gpu", and a number of its units."""
 
@@ -62,7 +64,7 @@ class PythonFunction(Record, frozen=True):
     resources: Resources = ()
     """What each task that calls it holds."""
     batch_size: int = 0
-    """The most rows in one call of an Arrow function. 0 for DuckDB's vector size."""
+    """The most rows in one call of an Arrow function. 0 for MAX_BATCH_SIZE."""
     is_cached: bool = False
     """Its results are kept in retained state, by the digest of their arguments."""
 

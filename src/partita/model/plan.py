@@ -32,6 +32,10 @@ ROW_GROUP_ID_COLUMN = "__partita_row_group_id"
 _POSITION_WIDTH = 8.0
 _FOOTER_ENTRY_COST_BYTES = 2000
 ROW_INDEX_COLUMN = "__partita_row_index"
+PART_VARIABLES = ("__partita_part_index", "__partita_part_count")
+"""The DuckDB variables that hold QueryTask.row_part."""
+ROW_PART_INPUT = 999
+"""In place of the index of a divided input: the parts read the same inputs, and a filter divides the rows."""
 
 
 class KeyRange(Record, frozen=True, order=True, array_like=True):
@@ -493,6 +497,10 @@ class Stage(Record, frozen=True):
     statement_labels: tuple[str, ...] = ()
     """In a script with tables, the statements whose work the stage does."""
     result_cache: ResultCache | None = None
+
+    @property
+    def has_part_filter(self) -> bool:
+        return any(ROW_PART_INPUT in step.divided_inputs for step in self.steps)
 
     @property
     def destinations(self) -> list[ExchangeOutput | SinkOutput]:

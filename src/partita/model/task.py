@@ -288,6 +288,8 @@ class QueryTask(Record, frozen=True, tag="query"):
     prefix_policy: PrefixPolicy = "never"
     prefix_share: float = 1.0
     """Without a request, the attempt commits a prefix of about this share of its input."""
+    row_part: tuple[int, int] = (0, 1)
+    """The index of the part of the rows that the stage's part filter keeps, and the number of parts."""
 
     def unpack_splits(self) -> "QueryTask":
         """Spares each later use of file_splits the decoding."""

@@ -103,6 +103,7 @@ from partita.physical.null_tests import find_null_tested_columns
 from partita.physical.opaque_columns import find_opaque_attributes, find_opaque_columns
 from partita.physical.required_inputs import is_required_input, list_skippable_exchanges
 from partita.physical.retention import add_engine_version, describe_retention, find_retained_derivation
+from partita.physical.row_parts import add_part_filter, is_part_filter
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
 from partita.physical.steps import StepPlanner, add_write_steps, name_operator
 from partita.physical.streamed_scans import should_stream_text, stream_scan
@@ -327,6 +328,8 @@ class StageBuilder:
     ) -> Stage:
         root, row_limit = plan_scan_limit(root)
         inputs: dict[Operator, tuple[StageInput, Select]] = {}
+        leaf, is_divisible = next(_find_inputs(root, not orders, is_divided=False), (root, False))
+        root = add_part_filter(root, leaf, self.context) if is_divisible and row_limit is None else root
         output_keys = {*routing_keys, *(key.attribute for key in orders)}
         is_divided = _needs_divided_sql(root, output_keys)
         for operator, is_divisible in _find_inputs(root, not orders, is_divided):
@@ -530,7 +533,11 @@ def _format_unsorted_query(select: Select, columns: NamedColumns, orders: Sequen
 
 def _describe_stage(root: Operator, is_sorted: bool) -> str:
     unnamed_types = Project | Shuffle | SharedScan | Constant | UnionAll | ExchangedRecursion
-    steps = [name_operator(item) for item in _walk_own_operators(root) if not isinstance(item, unnamed_types)]
+    steps = [
+        name_operator(item)
+        for item in _walk_own_operators(root)
+        if not (isinstance(item, unnamed_types) or is_part_filter(item))
+    ]
     steps += ["sort"] if is_sorted else []
     description, labels = ", ".join(dict.fromkeys(steps)) or "project", list_labels(_walk_own_operators(root))
     return f"{', '.join(labels)}: {description}" if labels else description

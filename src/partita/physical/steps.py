@@ -30,8 +30,9 @@ from partita.ir.operators import (
 from partita.ir.recursion import LocalRecursion
 from partita.ir.statements import list_labels
 from partita.model.ledger import PROBE_LIMIT, Bound, Step
-from partita.model.plan import Exchange, ExchangeInput, ExchangeOutput, FanOut, Stage, StageInput
+from partita.model.plan import ROW_PART_INPUT, Exchange, ExchangeInput, ExchangeOutput, FanOut, Stage, StageInput
 from partita.model.table import COMPARISON_STEP_NAME, REJECTED_BY_COLUMN
+from partita.physical.row_parts import is_part_filter
 
 _MAX_DETAIL_LENGTH = 200
 _CAST_CONSTANT = re.compile(r"CAST\(('[^']*'|-?\d+) AS [A-Z ]+(?:\(\d+,\d+\))?\)")
@@ -77,6 +78,8 @@ class StepPlanner:
         self.indexes[operator] = len(self.steps)
         inputs = tuple(index for child in children for index in self.steps[child].divided_inputs)
         name = ": ".join(filter(None, [name_operator(operator), _describe_operands(operator)[:_MAX_DETAIL_LENGTH]]))
+        if is_part_filter(operator):
+            name, inputs = "divide the rows among tasks", (*inputs, ROW_PART_INPUT)
         name += "".join(f" in {label}" for label in list_labels([operator])[:1])
         self.steps.append(Step(name, tuple(children), inputs, _derive_bound(operator), may_stop_early))
 

@@ -26,6 +26,7 @@ from partita.model.ledger import format_probe
 from partita.model.plan import POSITION_COLUMN, PositionFilter, ScanInput
 from partita.optimizer.estimates import estimate_row_count, estimate_width
 from partita.physical.narrow_queries import ROW_INDEX, build_indexed_select
+from partita.physical.row_parts import is_part_filter
 
 _MIN_TEXT_SHARE = 0.75
 """Of a scan's bytes. A stream decodes all fields of a struct, and DuckDB only those that the stage reads."""
@@ -47,7 +48,8 @@ def should_stream_text(root: Operator, scan: Scan, item: ScanInput, context: Pla
 
 def stream_scan(root: Operator, scan: Scan, item: ScanInput, select: Select) -> tuple[ScanInput, Select]:
     """For the first input of a stage. Returns item and select unchanged if the scan cannot be streamed."""
-    predicates = [p for step in find_path(root, scan)[1:2] if isinstance(step, Filter) for p in step.predicates]
+    steps = (step for step in find_path(root, scan)[1:2] if isinstance(step, Filter) and not is_part_filter(step))
+    predicates = [predicate for step in steps for predicate in step.predicates]
     predicates = [p for p in predicates if not any(map(is_wide_text, find_attributes(p)))]
     has_variant = any(contains_type(attribute.type, ScalarType.VARIANT) for attribute in scan.outputs)
     can_stream = scan.source.has_row_groups and not scan.bucket_keys and not has_variant

@@ -1,4 +1,4 @@
-"""Splits the tasks of a stage that turns out to be slow, so that a failure or a preemption loses little work."""
+"""Splits the tasks of a stage that turns out to be slow, so that idle slots help and a failure loses little work."""
 
 import math
 from collections.abc import Iterable, Sequence
@@ -14,6 +14,8 @@ _MIN_OBSERVATION_SECONDS = 15.0
 _SLOW_BATCH_SECONDS = 60.0
 _MAX_PENDING_SPLIT_COUNT = 32
 _MIN_PIECE_SECONDS = 1.5
+_MIN_SPREAD_SECONDS = 5.0
+_MIN_GAIN_FACTOR = 1.5
 _MAX_REMAINDER_PIECE_COUNT = 8
 _MAX_RESIZED_SET_TASK_COUNT = 1 << 19
 """Bounds the driver's memory."""
@@ -42,6 +44,8 @@ class TaskResizer:
         long_tasks = []
         for task_set, set_tasks in tasks_by_set.items():
             self._update_size_limit(task_set, set_tasks)
+            if task_set.requirements.versions and task_set.has_current_inputs:
+                self._spread_tasks(task_set, set_tasks)
             for task in filter(is_oversized, set_tasks):
                 unread_share = 1 - max(running.progress for running in task.attempts)
                 if unread_share * task.spec.size_bytes > task_set.max_task_bytes and not task.wait_reason:
@@ -56,9 +60,7 @@ class TaskResizer:
         task_set = task.task_set
         piece_bytes = max(task_set.max_task_bytes / 2, task_set.statistics.total_bytes / _MAX_RESIZED_SET_TASK_COUNT)
         piece_count = round(task.spec.size_bytes / piece_bytes)
-        if children := resize_task(task, piece_count, self._plan, self._context.config):
-            self._planner.commit_split(task, children)
-            self._splitting_tasks.append(task)
+        self._resize_task(task, piece_count)
 
     def divide_remainder(self, task: TaskState) -> None:
         """Divide the remainder of a prefix among the idle slots, if its set has no other task for them."""
@@ -68,7 +70,35 @@ class TaskResizer:
         waiting_count = len(task_set.tasks) - task_set.committed_count - task_set.statistics.running_task_count
         slot_count = self._context.pool.get_group(task_set).count_free_slots() - waiting_count + 1
         seconds = task_set.statistics.estimate_seconds(task.spec.size_bytes) or 0.0
-        piece_count = min(slot_count, int(seconds / _MIN_PIECE_SECONDS), _MAX_REMAINDER_PIECE_COUNT)
+        self._resize_task(task, min(slot_count, int(seconds / _MIN_PIECE_SECONDS), _MAX_REMAINDER_PIECE_COUNT))
+
+    def _spread_tasks(self, task_set: TaskSet, running_tasks: Sequence[TaskState]) -> None:
+        """Divide the idle slots among tasks that call Python functions, if starting again would end much earlier."""
+        waiting_count = len(task_set.tasks) - task_set.committed_count - task_set.statistics.running_task_count
+        group, now = self._context.pool.get_group(task_set), self._context.now
+        if (idle_count := group.count_free_slots() // task_set.slot_count - waiting_count) <= 0:
+            return
+        if any(task.wait_reason == "split" for task in running_tasks):  # Its pieces will take the idle slots.
+            return
+        durations = {
+            task: _project_duration(task.attempts[0], now, _MIN_PIECE_SECONDS) or 0.0 for task in running_tasks
+        }
+        total_seconds = sum(durations.values())
+        for task, seconds in sorted(durations.items(), key=lambda item: -item[1]):
+            running = task.attempts[0]
+            if not (seconds and running.first_progress and self.can_split) or task.wait_reason:
+                continue
+            # Tasks that have no rate yet may need their share too.
+            share = (
+                seconds / total_seconds * sum(map(bool, durations.values())) / task_set.statistics.running_task_count
+            )
+            piece_count = min(1 + math.ceil(idle_count * share), int(seconds / _MIN_PIECE_SECONDS))
+            start_seconds = running.first_progress[0] - running.started_at  # Each piece loads the model again.
+            new_seconds = start_seconds + seconds / max(piece_count, 1)
+            if seconds * (1 - running.progress) > max(_MIN_GAIN_FACTOR * new_seconds, _MIN_SPREAD_SECONDS):
+                self._resize_task(task, piece_count)
+
+    def _resize_task(self, task: TaskState, piece_count: int) -> None:
         if children := resize_task(task, piece_count, self._plan, self._context.config):
             self._planner.commit_split(task, children)
             self._splitting_tasks.append(task)
@@ -98,7 +128,9 @@ def is_oversized(task: TaskState) -> bool:
     )
 
 
-def _project_duration(running: RunningAttempt, now: float) -> float | None:
+def _project_duration(
+    running: RunningAttempt, now: float, min_seconds: float = _MIN_OBSERVATION_SECONDS
+) -> float | None:
     """Return None for an attempt that is new or blocked. The time before its first progress is a fixed cost."""
     if running.first_progress is None or not running.progress or running.blocked_paths:
         return None
@@ -106,4 +138,4 @@ def _project_duration(running: RunningAttempt, now: float) -> float | None:
     if now - running.progressed_at >= _SLOW_BATCH_SECONDS:
         return (now - observed_since) / running.progress  # A lower bound: progress counts rows once they are read.
     seconds, share = running.progressed_at - observed_since, running.progress - first_progress
-    return seconds / share if seconds >= _MIN_OBSERVATION_SECONDS and share > 0 else None
+    return seconds / share if seconds >= min_seconds and share > 0 else None

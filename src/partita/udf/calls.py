@@ -10,6 +10,7 @@ import re
 import reprlib
 import sys
 import threading
+import time
 import traceback
 import zoneinfo
 from collections import Counter, defaultdict
@@ -23,6 +24,7 @@ from partita.model.error_limit import CallCounts, explain_missing_results
 from partita.model.errors import ErrorLimitError, FunctionError, UsageError
 from partita.model.functions import PythonFunction
 from partita.model.identifiers import fold_case
+from partita.udf.batch_sizes import BatchSizer
 from partita.udf.classes import CACHE_WRAPPER_TYPE, cached_code_objects
 
 _RAISE_OPCODE = bytes([dis.opmap["RAISE_VARARGS"]])
@@ -130,6 +132,12 @@ _file_paths: defaultdict[str, dict[str, str]] = defaultdict(dict)
 _running_function = threading.local()
 
 
+@functools.cache
+def _get_batch_sizer(_function_name: str, batch_size: int) -> BatchSizer:
+    """It outlasts a task."""
+    return BatchSizer(batch_size)
+
+
 def call_in_decimal_context(context: decimal.Context, function: Callable[..., Any], *arguments: Any) -> Any:
     """Stored function code refers to this by name. context keeps the changes that function makes to it."""
     previous_context = decimal.getcontext()
@@ -221,10 +229,12 @@ class FunctionCaller:
         """Halves a batch that fails, until the failing row is isolated. positions is a NumPy array."""
         import pyarrow as pa
 
-        parts, row_count = [], self.function.batch_size or len(positions)
-        for start in range(0, len(positions), row_count):
-            rows = slice(start, start + row_count)
+        sizer = _get_batch_sizer(self.function.name, self.function.batch_size)
+        parts, rows = [], slice(0)
+        while rows.stop < len(positions):
+            rows, started_at = slice(rows.stop, rows.stop + sizer.row_count), time.monotonic()
             parts += self._call_on_slices(positions[rows], [array[rows] for array in arrays])
+            sizer.record_call(len(positions[rows]), time.monotonic() - started_at)
         if len(parts) == 1:
             return parts[0]
         return pa.concat_tables([pa.table({"value": part}) for part in parts], promote_options="permissive")[0]

@@ -18,15 +18,13 @@ from partita.duckdb_adapter.error_texts import translate_duckdb_errors
 from partita.duckdb_adapter.type_members import has_type
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UsageError
-from partita.model.functions import DEFAULT_MAX_ERROR_SHARE, PythonFunction
+from partita.model.functions import DEFAULT_MAX_ERROR_SHARE, MAX_BATCH_SIZE, PythonFunction
 from partita.model.plan import Column
 from partita.model.requirements import PYTHON_VERSION, check_resources
 from partita.model.units import convert_duration, convert_size
 from partita.udf.calls import call_in_decimal_context
 from partita.udf.function_files import read_function_file
 
-_MAX_BATCH_SIZE = 2048
-"""DuckDB's vector size."""
 _DEFAULT_TRAPS = [decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow]
 _DEFAULT_DECIMAL_CONTEXT = decimal.Context(28, decimal.ROUND_HALF_EVEN, -999999, 999999, 1, 0, [], _DEFAULT_TRAPS)
 """That of a worker. The program may have changed decimal.DefaultContext."""
@@ -63,8 +61,8 @@ def parse_function_options(
         raise UsageError(f"version is {version!r}: it must be None or a line of text, such as '1'")
     if resources is not None and not isinstance(resources, Mapping):
         raise UsageError(f"resources is {resources!r}: it must be None or a dictionary such as {{'gpu': 1}}")
-    if batch_size is not None and not (type(batch_size) is int and 0 < batch_size <= _MAX_BATCH_SIZE):
-        raise UsageError(f"batch_size is {batch_size!r}: it must be None or an integer from 1 to {_MAX_BATCH_SIZE}")
+    if batch_size is not None and not (type(batch_size) is int and 0 < batch_size <= MAX_BATCH_SIZE):
+        raise UsageError(f"batch_size is {batch_size!r}: it must be None or an integer from 1 to {MAX_BATCH_SIZE}")
     if not isinstance(cache, bool) or (cache and version is None):
         raise UsageError(f"cache is {cache!r} and version is {version!r}: pass cache=True with a version, such as '1'")
     return {

@@ -36,6 +36,7 @@ from partita.storage.mount import apply_shared_umask
 from partita.storage.posix import PosixStorage
 from partita.udf.calls import call_state
 from partita.worker.function_failures import describe_call
+from partita.worker.function_progress import FunctionProgress
 from partita.worker.packages import check_requirements
 from partita.worker.pinned_packages import pin_package_versions
 from partita.worker.pipe import FailureRaised, RecordCommitted, RunAttempt
@@ -64,13 +65,13 @@ class AttemptRunner:
     def __init__(self, spill_directory: Path, report_input_consumed: Callable[[], object] = bool) -> None:
         self._report_input_consumed = report_input_consumed
         self._spill_directory = spill_directory
-        self._context: TaskContext | None = None
+        self._estimate_progress: Callable[[], float] | None = None
         self._check_backlog = CheckBacklog()
 
     def get_progress(self) -> float | None:
         """May be called from another thread. Returns None between tasks."""
-        context = self._context
-        return None if context is None else context.progress
+        estimate_progress = self._estimate_progress
+        return None if estimate_progress is None else estimate_progress()
 
     def run_attempt(self, request: RunAttempt) -> RecordCommitted | FailureRaised:
         attempt = request.assignment.attempt
@@ -160,7 +161,9 @@ class AttemptRunner:
         check_requirements(requirements)
         _reset_peak_memory()
         call_state.begin_task()
-        self._context, initial_wait_seconds = context, _read_core_wait_seconds()
+        self._estimate_progress, initial_wait_seconds = lambda: context.progress, _read_core_wait_seconds()
+        if isinstance(task, QueryTask) and requirements.versions:
+            self._estimate_progress = FunctionProgress(task, plan, context).estimate_progress
         worker_umask = os.umask(0o077)
         os.umask(worker_umask | plan.sink.umask)
         try:
@@ -175,7 +178,7 @@ class AttemptRunner:
             error_type = errors.TaskMemoryError if error.is_out_of_memory else errors.PermanentTaskError
             raise error_type(f"error in {location}\n{error.details}") from None
         finally:
-            self._context = None
+            self._estimate_progress = None
             os.umask(worker_umask)
             check_requirements(requirements)  # A function may import a package in any call.
         metrics = msgspec.structs.replace(

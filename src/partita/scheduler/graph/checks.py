@@ -11,7 +11,7 @@ import numpy as np
 from partita.model.duration_units import check_duration_units
 from partita.model.errors import IntegrityError
 from partita.model.packed import PackedSequence
-from partita.model.plan import ROUTING_KEY_COUNT, BucketedInput, KeyRange, Plan, ScanInput
+from partita.model.plan import ROUTING_KEY_COUNT, ROW_PART_INPUT, BucketedInput, KeyRange, Plan, ScanInput
 from partita.model.status import LedgerEntry
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY
 from partita.model.task import OutputFile, hash_checksums
@@ -105,6 +105,8 @@ def _check_splits_are_allowed(task_set: ResolvedSet, specs: Sequence[TaskSpec], 
     if task_set.kind == "query" and requires_single_task(task_set, plan):
         _check_equal(f"tasks in {task_set.name}", len(specs), 1)
     divisible_inputs = list_divisible_inputs(task_set, plan)
+    if task_set.kind == "query" and plan.stages[task_set.plan_index].has_part_filter:
+        divisible_inputs.append(ROW_PART_INPUT)
     for spec in specs:
         if spec.part_count > 1 and spec.divided_input_index not in divisible_inputs:
             raise IntegrityError(f"{task_set.name} divides input {spec.divided_input_index}, which is not divisible")

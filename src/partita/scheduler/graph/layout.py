@@ -34,7 +34,7 @@ class TaskSpec(Record, frozen=True, array_like=True, omit_defaults=True):
     """The share of a stage's input that one task covers.
 
     If part_count exceeds 1, the task reads only those files of input divided_input_index whose index modulo part_count
-    is part_index, and all files of the other inputs.
+    is part_index, and all files of the other inputs. With ROW_PART_INPUT it reads all, and keeps a part of the rows.
     """
 
     key_range: KeyRange

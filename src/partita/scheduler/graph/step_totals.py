@@ -6,7 +6,7 @@ import numpy as np
 
 from partita.model.errors import IntegrityError
 from partita.model.ledger import STEP_METRICS_TYPE, StepStatus
-from partita.model.plan import ExchangeOutput, Plan, ScanInput
+from partita.model.plan import ROW_PART_INPUT, ExchangeOutput, Plan, ScanInput
 from partita.scheduler.graph.results import CommittedTask, ResolvedInput, ResolvedSet
 
 
@@ -33,6 +33,13 @@ def sum_steps(
             _check_fingerprints(task_set.name, inputs[step.relation], set(totals[:, 3].tolist()), end_key)
         row_count, size_bytes = totals[:, :2].max(axis=0, initial=0).tolist()
         input_counts = tuple(statuses[child].output_row_count for child in step.children)
+        is_part_filter = step.divided_inputs[-1:] == (ROW_PART_INPUT,) and not any(
+            ROW_PART_INPUT in stage.steps[child].divided_inputs for child in step.children
+        )
+        if is_part_filter and not step.may_stop_early and input_counts != (row_count,):
+            raise IntegrityError(
+                f"the tasks of {task_set.name} have divided {input_counts[0]:,} rows into {row_count:,}"
+            )
         statuses.append(StepStatus(step.name, input_counts, row_count, size_bytes, int(rows[:, 2].sum()) / 1e6))
         fingerprints.append(max(totals[:, 3].tolist(), default=0))
     written = zip(stage.destinations, fingerprints[-len(stage.destinations) :], strict=True)

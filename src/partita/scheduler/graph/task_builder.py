@@ -5,7 +5,16 @@ from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from partita.model.plan import ALL_KEYS, BucketedInput, ExchangeInput, FetchInput, KeyRange, Plan, ScanInput
+from partita.model.plan import (
+    ALL_KEYS,
+    ROW_PART_INPUT,
+    BucketedInput,
+    ExchangeInput,
+    FetchInput,
+    KeyRange,
+    Plan,
+    ScanInput,
+)
 from partita.model.task import (
     CompactionTask,
     CopyTask,
@@ -76,6 +85,7 @@ def build_task(task: TaskState, plan: Plan, config: SchedulerConfig) -> Task:
         task.task_set.writes_run,
         choose_prefix_policy(task, config),
         _compute_prefix_share(task),
+        (task.spec.part_index, task.spec.part_count) if task.spec.divided_input_index == ROW_PART_INPUT else (0, 1),
     )
 
 

@@ -67,8 +67,9 @@ class RunningAttempt:
     def record_progress(self, progress: float, now: float) -> None:
         self.reported_at = now
         if progress != self.progress:
+            if self.first_progress is None or progress < self.first_progress[1]:  # It falls at a function's first call.
+                self.first_progress = (now, progress) if progress else None
             self.progress, self.progressed_at = progress, now
-            self.first_progress = self.first_progress or (now, progress)
 
 
 class WorkerLoss(NamedTuple):

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from partita.model import thresholds
-from partita.model.plan import Plan
+from partita.model.plan import ROW_PART_INPUT, Plan
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.graph.task_builder import select_exchange_files
@@ -70,10 +70,23 @@ def resize_task(task: TaskState, piece_count: int, plan: Plan, config: Scheduler
     min_bytes = max(
         config.min_task_bytes, count_broadcast_bytes(task_set), file_count * thresholds.MIN_SPLIT_FILE_BYTES
     )
-    piece_count = min(piece_count, _MAX_PIECE_COUNT, int(task.spec.size_bytes / min_bytes))
+    stage, piece_count = plan.stages[task_set.plan_index], min(piece_count, _MAX_PIECE_COUNT)
+    if not stage.function_names:  # Their time does not follow from the bytes.
+        piece_count = min(piece_count, int(task.spec.size_bytes / min_bytes))
     if piece_count < 2 or requires_single_task(task_set, plan):
         return ()
-    return tuple(msgspec.structs.replace(piece, is_resized=True) for piece in _split_by_key(task, piece_count))
+    # Parts of the rows are equal, unlike row groups, but each reads the whole piece.
+    is_read_fast = stage.has_part_filter and task.spec.size_bytes * task.spec.part_count <= config.key_bytes_per_second
+    pieces = ([] if is_read_fast else _split_by_key(task, piece_count)) or [task.spec]
+    if stage.has_part_filter:
+        total_bytes = max(sum(piece.size_bytes for piece in pieces), 1)
+        factors = (round(piece_count * piece.size_bytes / total_bytes) for piece in pieces)
+        pieces = [
+            part
+            for piece, factor in zip(pieces, factors, strict=True)
+            for part in (divide_task(piece, ROW_PART_INPUT, factor) if factor > 1 else [piece])
+        ]
+    return tuple(msgspec.structs.replace(piece, is_resized=True) for piece in pieces) if len(pieces) > 1 else ()
 
 
 def _split_by_key(task: TaskState, piece_count: int) -> list[TaskSpec]:
@@ -95,7 +108,7 @@ def _divide_files(task: TaskState, plan: Plan) -> list[TaskSpec]:
     candidates = (
         [spec.divided_input_index] if spec.part_count > 1 else list_divisible_inputs(task.task_set.get_resolved(), plan)
     )
-    if not candidates:
+    if not candidates or spec.divided_input_index == ROW_PART_INPUT:
         return []
     file_count, input_index = max((len(select_exchange_files(task, index)), index) for index in candidates)
     return divide_task(spec, input_index, min(file_count, _CHILD_COUNT)) if file_count > 1 else []
