@@ -6,6 +6,7 @@ import pytest
 
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.io_buffers import BUFFER_BYTES, borrow_buffer
+from partita.worker.launcher import is_free_memory_returned
 
 
 def get_address(buffer):
@@ -45,3 +46,10 @@ for limit_bytes in (500 << 20, 2 << 30, 500 << 20):
     print(ctypes.CDLL(None).prctl(42, *[ctypes.c_ulong(0)] * 4))  # PR_GET_THP_DISABLE
 """
     assert subprocess.check_output([sys.executable, "-c", program], text=True).split() == ["1", "0", "1"]
+
+
+@pytest.mark.parametrize(("order", "expected"), [("9", True), ("0", True), ("-1", False), ("11", False), (None, False)])
+def test_free_page_reporting_is_detected(tmp_path, order, expected):
+    if order is not None:
+        (tmp_path / "order").write_text(f"{order}\n")
+    assert is_free_memory_returned(str(tmp_path / "order")) is expected

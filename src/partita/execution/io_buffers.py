@@ -20,7 +20,7 @@ _free_buffers: list[memoryview] = []
 
 
 def select_page_size(memory_limit_bytes: int) -> None:
-    """Permits or forbids transparent huge pages in this process. PyArrow's allocator forbids them at its start."""
+    """Permits or forbids transparent huge pages in this process. It overrides MIMALLOC_ALLOW_THP=0."""
     is_disabled = memory_limit_bytes < _MIN_HUGE_PAGE_MEMORY_LIMIT_BYTES
     _libc.prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (is_disabled, 0, 0, 0)))
 

@@ -14,10 +14,18 @@ _EXECUTOR_ENVIRONMENT = {
     "MKL_NUM_THREADS": "1",
     # PyArrow reuses freed buffers for this many milliseconds, instead of faulting their pages in again.
     "MIMALLOC_PURGE_DELAY": "10000",
-    # A virtual machine must fetch a fresh huge page from its host, which is slow (journal/main-job-speed.md).
-    "MIMALLOC_ALLOW_THP": "0",
     "PYTHONUNBUFFERED": "1",
 }
+_PAGE_REPORTING_ORDER_PATH = "/sys/module/page_reporting/parameters/page_reporting_order"
+_MAX_PAGE_ORDER = 10
+"""Without a driver for free page reporting, the kernel shows -1 or a higher order."""
+
+
+def is_free_memory_returned(path: str = _PAGE_REPORTING_ORDER_PATH) -> bool:
+    """Whether this is a virtual machine that returns its free pages to the host."""
+    with suppress(OSError, ValueError), open(path, "rb") as file:
+        return 0 <= int(file.read()) <= _MAX_PAGE_ORDER
+    return False
 
 
 class ExecutorLauncher:
@@ -51,11 +59,14 @@ class ExecutorLauncher:
         socket.send_fds(self._socket, [request], descriptors)
 
     def _start_fork_server(self) -> None:
+        # Huge pages for PyArrow save 3 to 7% of the CPU time, but cost more than that if the host must supply
+        # each one again (journal/huge-pages.md).
+        page_environment = {"MIMALLOC_ALLOW_THP": "0"} if is_free_memory_returned() else {}
         self._socket, server_socket = socket.socketpair()
         with server_socket:
             self._process = start_module(
                 "partita.worker.fork_server",
                 self._arguments,
-                _EXECUTOR_ENVIRONMENT | HASH_SEED_ENVIRONMENT,
+                _EXECUTOR_ENVIRONMENT | page_environment | HASH_SEED_ENVIRONMENT,
                 stdin=server_socket.fileno(),
             )
