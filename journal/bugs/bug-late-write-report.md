@@ -19,10 +19,14 @@ A truncation, a new size, a rename and a removal show at once.
 | A last set of snapshot tasks, as for the files that a table keeps | Not built. It looks up every file on the critical path, and fails a job whose early inputs were removed hours after their read. |
 | The supervisor holds the result for 1.5 s, checks and commits, while the executor runs the next task | Not built. Every stage that reads a source would end 1.5 s later, and short tasks would be limited by the depth of the queue. |
 | The same through the open descriptor, which would survive a removal | Not built. Nothing documents that the master applies a late report to an unlinked inode. |
-| **The manifest commits at once, and lists the files that were read in the last 1.5 s** | Chosen. The task's own check proves all earlier reads. The executor's next task of the stage runs the pending check, and a set of check tasks runs those of the last wave. The scheduler delays that set, so no slot sleeps, and later stages do not wait for it. Only the last stage's delay is on the critical path, and the driver looks up nothing. A file that is removed or replaced before its check cannot be proved, and fails the job by name. |
+| **The manifest commits at once, and lists the files that were read in the last 1.5 s** | Chosen. The task's own check proves all earlier reads. A later task of the executor runs the pending check, and a set of check tasks runs those of the last wave. The scheduler delays that set, so no slot sleeps, and later stages do not wait for it. Only the last stage's delay is on the critical path, and the driver looks up nothing. A file that is removed or replaced before its check cannot be proved, and fails the job by name. |
 
 A pending check first came on top of the task's own, which raised the metadata operations of a small task from 15.6 to 17.1. It now replaces
-that check, unless the version is weak. A retained run is published only after the check set, because a job that reuses it reads no file and so would check none.
+that check, unless the version is weak. **Wrong guess: that this would restore the count.** It was 16.9 to 18.8, against 15.9, because a check by path
+takes two lookups and those of expired parents, where a descriptor takes one request. An executor therefore collects 64 files, or waits 10 s, and one
+listing answers for them.
+
+A retained run is published only after the check set, because a job that reuses it reads no file and so would check none.
 
 No wait covers a writer's mount that is paused or killed within that second. That breaks a
 [requirement](../../docs/operations/file-systems.md) of the file system.

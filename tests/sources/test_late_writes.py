@@ -57,6 +57,7 @@ class RecordingCluster(InProcessCluster):
 def pages(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(PosixStore, "may_miss_write", lambda *_: True)
+    monkeypatch.setattr(late_writes, "MAX_BATCH_SECONDS", 0.25)
     Path("pages").mkdir()
     for index in range(FILE_COUNT):
         ids = range(index * ROW_COUNT, (index + 1) * ROW_COUNT)

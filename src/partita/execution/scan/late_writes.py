@@ -1,5 +1,6 @@
 """Proves the last reads of a task on a store that reports a write late (journal/bugs/bug-late-write-report.md)."""
 
+import itertools
 import time
 from collections import deque
 from collections.abc import Hashable, Iterable, Sequence
@@ -16,6 +17,9 @@ from partita.model.task import FileSnapshot, PendingCheck, TaskResult
 from partita.sources.versions import read_metadata
 
 REPORT_SECONDS = 1.5
+MAX_BATCH_SECONDS = 10.0
+_BATCH_FILE_COUNT = 64
+"""One listing of their directory answers for this many files, each of which would take two lookups."""
 _MAX_BACKLOG_LENGTH = 256
 
 
@@ -44,7 +48,7 @@ def run_checks(checks: Sequence[PendingCheck], plan: Plan, context: TaskContext)
     versions, metadata = [item for check in checks for item in check.versions], {}
     entry_count = max(source.max_directory_entry_count for source in plan.sources)
     with suppress(OSError):
-        paths = list(dict.fromkeys(path for path, _ in versions))
+        paths = sorted({path for path, _ in versions})
         metadata = read_metadata(paths, entry_count, trusts_directories=True, skips_missing=True)
     suspects = [
         (path, item) for path, item in versions if not (path in metadata and item.accepts(metadata[path].version))
@@ -67,12 +71,18 @@ class CheckBacklog:
         if scope != self._scope:
             self._scope = scope
             self._checks.clear()
-        now, due_checks = time.monotonic(), []
-        while self._checks and self._checks[0][0] <= now:
-            due_checks.append(self._checks.popleft()[1])
+        now = time.monotonic()
+        due_checks = self._take_due_checks(now)
         self._checks += ((now + check.delay_seconds, check) for check in result.pending_checks)
         if due_checks:
             with suppress(PartitaError):
                 run_checks(due_checks, plan, context)
                 return replace(result, passed_check_ids=tuple(check.attempt_id for check in due_checks))
         return result
+
+    def _take_due_checks(self, now: float) -> list[PendingCheck]:
+        checks = [check for _, check in itertools.takewhile(lambda item: item[0] <= now, self._checks)]
+        is_full = sum(len(check.versions) for check in checks) >= _BATCH_FILE_COUNT
+        if checks and (is_full or now - self._checks[0][0] >= MAX_BATCH_SECONDS):
+            return [self._checks.popleft()[1] for _ in checks]
+        return []
