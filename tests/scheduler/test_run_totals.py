@@ -1,5 +1,9 @@
 """A new driver continues a run's counts of attempts, and its stall."""
 
+import errno
+from contextlib import ExitStack
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +11,7 @@ from partita.model.assignment import AttemptStall
 from partita.model.job import Resumption
 from partita.scheduler import events
 from partita.scheduler.commands import SaveTotals, StartAttempt
+from partita.storage.posix import PosixStorage
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import JOB_ID, FakeCluster
 
@@ -43,6 +48,19 @@ def test_job_without_workers_fails_after_its_stall_timeout_despite_takeovers(emp
     for _ in range(3):
         empty_cluster.advance_time(31)
         empty_cluster.restart_driver()
+    assert get_state(empty_cluster) == "running"
+    empty_cluster.advance_time(12)
+    assert get_state(empty_cluster) == "failed"
+
+
+@pytest.mark.parametrize("has_free_inodes", [True, False])
+def test_job_on_full_storage_fails_after_its_stall_timeout_despite_takeovers(empty_cluster, has_free_inodes):
+    with ExitStack() as stack:
+        for name in ("write_file", "create_empty_file")[: 2 - has_free_inodes]:
+            stack.enter_context(mock.patch.object(PosixStorage, name, side_effect=OSError(errno.ENOSPC, "full")))
+        for _ in range(3):
+            empty_cluster.advance_time(31)
+            empty_cluster.restart_driver()
     assert get_state(empty_cluster) == "running"
     empty_cluster.advance_time(12)
     assert get_state(empty_cluster) == "failed"

@@ -156,3 +156,16 @@ def test_last_slot_of_the_lowest_priority_does_not_protect_other_jobs(cluster):
     cluster.add_worker("c", 1)
     advance_with_preemption(cluster)
     assert count_slots(cluster) == {"lowest": 1, "large": 1, "urgent": 3}
+
+
+def test_small_jobs_that_are_far_behind_borrow_no_slots(tmp_path):
+    cluster = SlowCluster(tmp_path, 8)
+    for index in range(20):
+        cluster.submit_job(plans.build_scan_plan(), f"job{index}", 24, 1, JobSettings(task_size_bytes=1))
+    for _ in range(10):
+        cluster.advance_attempts()
+    running_counts = []
+    for _ in range(10):
+        cluster.advance_attempts()
+        running_counts.append(len(cluster.running))
+    assert sum(running_counts) <= 10 * (8 + 2)

@@ -1,8 +1,8 @@
 """A blocking client for requests to the active driver."""
 
+import errno
 import socket
 import time
-from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Any, Self
 
@@ -29,10 +29,11 @@ from partita.model.errors import CorruptRecordError
 from partita.model.job import EpochRecord
 from partita.model.status import JobStatus
 from partita.model.version import __version__
-from partita.storage.cluster import create_nonce, load_secret, read_latest_epoch, remove_nonce
+from partita.storage.cluster import create_nonce, has_nonce, load_secret, read_latest_epoch, remove_nonce
 from partita.storage.interface import Storage
 
 _TIMEOUT_SECONDS = 5.0
+_READ_ONLY_ERRNOS = (errno.EROFS, errno.EACCES, errno.EPERM)
 _MAX_CONNECTION_SECONDS = 15.0
 """A driver that is cut off from storage cannot know that it was replaced, so its clients look the driver up again."""
 
@@ -77,27 +78,34 @@ class DriverConnection:
 def request_storage_proof(storage: Storage, epoch: EpochRecord, secret: bytes) -> bool:
     """Has the driver of epoch prove that it serves storage, because a copy or clone has the same records and secret.
 
-    Raises OtherStorageError if the driver lacks a file that this call creates, or another OSError if it is unreachable.
+    Raises OtherStorageError if one side lacks a file that the other creates, or another OSError if it is unreachable.
     Returns False if the storage of either side fails. The caller then trusts epoch: nodes must talk during an outage.
     """
     with closing(DriverConnection(epoch.host, epoch.port, secret)) as connection:
         nonce = storage.generate_token()
-        if not _try_storage_call(create_nonce, storage, nonce):
-            return False
         try:
-            is_found = connection.send_request(NonceRequest(nonce), bool | None)
-        finally:
-            _try_storage_call(remove_nonce, storage, nonce)  # Otherwise gc removes it.
+            start_daemon_call(create_nonce, storage, nonce).result(NONCE_TIMEOUT_SECONDS)
+        except OSError as error:  # Includes TimeoutError.
+            is_found = _find_driver_nonce(storage, connection) if error.errno in _READ_ONLY_ERRNOS else None
+        else:
+            try:
+                is_found = connection.send_request(NonceRequest(nonce), bool | None)
+            finally:
+                with suppress(OSError):  # Otherwise gc removes it.
+                    start_daemon_call(remove_nonce, storage, nonce).result(NONCE_TIMEOUT_SECONDS)
     if is_found is False:
         raise OtherStorageError("the driver serves another storage directory, of which this one may be a copy")
     return bool(is_found)
 
 
-def _try_storage_call(function: Callable[[Storage, str], None], storage: Storage, nonce: str) -> bool:
-    with suppress(OSError):  # Includes TimeoutError.
-        start_daemon_call(function, storage, nonce).result(NONCE_TIMEOUT_SECONDS)
-        return True
-    return False
+def _find_driver_nonce(storage: Storage, connection: DriverConnection) -> bool | None:
+    """Uses a new name, because the mount may have cached the absence of one that it has refused to create."""
+    is_found = None
+    if connection.send_request(NonceRequest(nonce := storage.generate_token(), "create"), bool | None):
+        with suppress(OSError):
+            is_found = start_daemon_call(has_nonce, storage, nonce).result(NONCE_TIMEOUT_SECONDS)
+        connection.send_request(NonceRequest(nonce, "remove"), bool | None)
+    return is_found
 
 
 class DriverClient:

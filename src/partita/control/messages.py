@@ -1,6 +1,6 @@
 """Every message of the control protocol. A connection starts with a hello, answered by HelloAccepted or Refusal."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -170,6 +170,8 @@ class NonceRequest(Record, frozen=True, tag=True):
     """The reply is whether the driver's storage directory has the file of this nonce, or None if it cannot tell."""
 
     nonce: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
+    action: Literal["find", "create", "remove"] = "find"
+    """A client that may not write has the driver create the file, and looks for it itself. The reply is then True."""
 
 
 class WorkerRegistrationRequest(Record, frozen=True, tag=True):

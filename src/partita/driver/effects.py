@@ -84,6 +84,8 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             return events.FallbackCommitted(command)
         case commands.SaveTotals():
             store.commit_adaptive_record(command.name, command.content)
+        case commands.SaveStall():
+            store.create_marker(command.name)
         case commands.SelectRuns(scan=scan, request=request):
             return events.RunsSelected(command, scan.stage_index, commit_selection(store, request, scan.list_files()))
         case commands.PublishRun():

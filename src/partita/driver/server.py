@@ -16,7 +16,8 @@ from partita.control.process import run_in_thread
 from partita.driver.coordinator import Coordinator
 from partita.driver.scheduler_server import CLIENT_IDLE_SECONDS, HELLO_DECODER, Request, SchedulerServer
 from partita.driver.selector import WorkerThrottlingSelector
-from partita.storage.cluster import has_nonce
+from partita.storage.cluster import create_nonce, has_nonce, remove_nonce
+from partita.storage.interface import Storage
 from partita.storage.layout import is_valid_job_id
 
 _REFUSAL_LOG_SECONDS = 1.0
@@ -24,6 +25,11 @@ _MIN_CACHED_STATUS_COST = 1000
 _JOB_STATUS_COST = 20
 """In statuses of a worker, each of which takes a few microseconds."""
 _STATUS_CACHE_SECONDS = 1.0
+_NONCE_FUNCTIONS: dict[str, Callable[[Storage, str], bool | None]] = {
+    "find": has_nonce,
+    "create": create_nonce,
+    "remove": remove_nonce,
+}
 
 _logger = logging.getLogger(__name__)
 
@@ -101,10 +107,10 @@ class ControlServer(SchedulerServer):
                 return await self._coordinator.get_job_status(job_id, wait_seconds)
             case messages.ClusterStatusRequest():
                 return self._encode_cluster_status()
-            case messages.NonceRequest(nonce):
+            case messages.NonceRequest(nonce, action):
                 with contextlib.suppress(OSError):  # Includes TimeoutError.
-                    lookup = run_in_thread(has_nonce, self._driver.storage, nonce)
-                    return await asyncio.wait_for(lookup, messages.NONCE_TIMEOUT_SECONDS)
+                    call = run_in_thread(_NONCE_FUNCTIONS[action], self._driver.storage, nonce)
+                    return await asyncio.wait_for(call, messages.NONCE_TIMEOUT_SECONDS) is not False
             case messages.WorkerRegistrationRequest():
                 return await self._coordinator.has_worker(request)
             case messages.DriverStatusRequest():

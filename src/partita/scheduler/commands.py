@@ -122,6 +122,12 @@ class SaveTotals(StorageCommand, frozen=True):
     content: bytes
 
 
+class SaveStall(StorageCommand, frozen=True):
+    """Create a marker whose name states the duration of a stall. The job does not wait for it."""
+
+    name: str
+
+
 class SelectRuns(StorageCommand, frozen=True):
     """Choose the runs that a retained stage reuses, and commit that choice."""
 

@@ -38,7 +38,7 @@ from partita.storage.records import (
     try_create_inline,
     unframe_payload,
 )
-from partita.storage.reserve import find_reserved_decision, get_reserved_path
+from partita.storage.reserve import find_reserved_decision, get_reserved_path, ignore_full_storage
 
 _MAX_ADAPTIVE_GENERATION_COUNT = 8
 _HIDDEN_RECORD_DELAYS = (0.2, 1.0, 2.0, 4.0, 8.0, 8.0, 8.0)
@@ -172,6 +172,17 @@ class JobStore:
         raise CorruptRecordError(f"{self.job_directory}/{record_name}", "and so is each earlier generation")
 
     @translate_storage_errors()
+    def create_marker(self, name: str) -> None:
+        """Add an adaptive record without content, which needs no free space."""
+        file_name = self._format_name(name, 0, layout.MARKER_SUFFIX)
+        with self.storage.open_directory(self.job_directory) as directory:
+            with ignore_full_storage():
+                directory.create_empty_file(file_name)
+            if not is_present(directory, file_name):  # A link needs no inode.
+                directory.link(self.storage.resolve_path(f"{self.record_directory}/{layout.SPEC_NAME}"), file_name)
+            directory.sync_directory("")
+
+    @translate_storage_errors()
     def write_checkpoint(self, records: Sequence[TaskRecord]) -> None:
         """Copy committed records into one file, which spares load_saved_work an open for each."""
         name = self._format_name(self.storage.generate_token(), 0, layout.CHECKPOINT_SUFFIX)
@@ -202,7 +213,8 @@ class JobStore:
             contents = directory.run_parallel(
                 lambda name: read_task_content(directory, name), names, is_latency_bound=True
             )
-        saved_work = SavedWork([copies[name] for name in all_names if name in copies], {})
+        markers = {layout.parse_record_name(name)[0]: b"" for name in all_names if name.endswith(layout.MARKER_SUFFIX)}
+        saved_work = SavedWork([copies[name] for name in all_names if name in copies], markers)
         for name, data in zip(names, contents, strict=True):
             if data is None:
                 continue

@@ -80,6 +80,7 @@ TOMBSTONE_NAME = "partita-seal"
 # In a job directory.
 TASK_SUFFIX = ".task"
 ADAPTIVE_SUFFIX = ".adaptive"
+MARKER_SUFFIX = ".marker"
 CHECKPOINT_SUFFIX = ".checkpoint"
 STAGING_PREFIX = f"{SKIPPED_PREFIX}output-"
 FENCE_SUFFIX = ".fence"

@@ -45,14 +45,18 @@ class SlotLender:
         self._claims: dict[JobRun, int] = {}
         """The JobRun.last_dispatch_number at which a prefix was requested for each."""
 
-    def lend_slots(self, runs: Sequence[JobRun]) -> Iterator[tuple[JobRun, TaskState, Worker]]:
+    def lend_slots(self, runs: Sequence[JobRun], shares: JobShares) -> Iterator[tuple[JobRun, TaskState, Worker]]:
         """Yield a task and a full worker for each small job without a slot. The caller starts the attempt."""
         for run in runs:
             if run.busy_slot_count or (
                 run.used_slot_seconds > _MAX_USED_SLOT_SECONDS and run not in self._waiting_runs
             ):
                 continue
-            if (task := run.graph.peek_ready_task()) is None or not self._can_borrow(run, task):
+            if (
+                shares.is_far_behind(run)
+                or (task := run.graph.peek_ready_task()) is None
+                or not self._can_borrow(run, task)
+            ):
                 continue
             self._end_loans()
             for lender_run, lender, worker in self._iterate_attempts(run, task, runs):

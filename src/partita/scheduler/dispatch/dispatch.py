@@ -98,7 +98,7 @@ class Dispatcher:
         has_free_slot = self._context.pool.has_free_slot
         reserved_ids = self._start_ready_tasks([run for run in runs if has_free_slot and run.graph.peek_ready_task()])
         if self._remaining_budget > 0:
-            for run, task, worker in self._lender.lend_slots(runs):
+            for run, task, worker in self._lender.lend_slots(runs, self._shares):
                 self._start_attempt(run, task, worker, 1, "first")
             for run in self._queue_policy.select_runs(runs, self._shares, reserved_ids):
                 self._refill_queues(run)

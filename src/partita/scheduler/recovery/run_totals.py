@@ -6,7 +6,7 @@ import msgspec
 
 from partita.model.job import JobHistory
 from partita.model.record import Record
-from partita.scheduler.commands import SaveTotals
+from partita.scheduler.commands import SaveStall, SaveTotals
 from partita.scheduler.recovery.stall import Stall
 from partita.scheduler.recovery.storage_requests import StorageRequests
 
@@ -16,6 +16,7 @@ _MIN_STALL_SECONDS = 10.0
 _MAX_STALL_GAP_SECONDS = 15.0
 """A new driver that sees no stall for longer concludes that it has ended. A blocked read takes 10 s to show."""
 _TIMEOUT_STEP_COUNT = 10
+_MIN_STALL_STEP_SECONDS = 1.0
 
 
 class RunTotals(Record, frozen=True):
@@ -26,12 +27,13 @@ class RunTotals(Record, frozen=True):
     failed_attempt_count: int = 0
     speculative_attempt_count: int = 0
     lost_attempt_count: int = 0
-    stalled_seconds: float = 0.0
-    """For how long drivers have observed the current stall, in whole tenths of the stall timeout."""
 
 
 class TotalsRecorder:
-    """Each change is a new adaptive record, and the one with the highest number counts."""
+    """Each change is a new adaptive record, and the one with the highest number counts.
+
+    A marker, which can be created on full storage too, states for how long drivers have observed the current stall.
+    """
 
     def __init__(
         self, job_id: str, history: JobHistory, adaptive_records: Mapping[str, bytes], requests: StorageRequests
@@ -43,7 +45,10 @@ class TotalsRecorder:
         self._number = max(numbers, default=0)
         self.loaded = msgspec.json.decode(adaptive_records.get(f"{self._prefix}{self._number}", b"{}"), type=RunTotals)
         self._saved, self._saved_at = self.loaded, 0.0
-        self._earlier_seconds = self._stalled_seconds = self.loaded.stalled_seconds
+        self._stall_prefix = f"stall{len(history.decisions)}-"
+        markers = (name.split("-")[1:] for name in adaptive_records if name.startswith(self._stall_prefix))
+        self._stall_number, milliseconds = max((tuple(map(int, fields)) for fields in markers), default=(0, 0))
+        self._earlier_seconds = self._stalled_seconds = self._saved_seconds = milliseconds / 1000
         self._stall_seen_at: float | None = None
 
     def end_stall(self) -> None:
@@ -61,11 +66,14 @@ class TotalsRecorder:
         return stall and stall._replace(since=stall.since - min(self._earlier_seconds, max_seconds))
 
     def save_totals(self, totals: RunTotals, now: float) -> None:
-        """The end of a stall is saved at once, because its record could make a successor fail a healthy job."""
-        totals = msgspec.structs.replace(totals, stalled_seconds=self._stalled_seconds)
-        has_stall_ended = totals.stalled_seconds < self._saved.stalled_seconds
+        """The end of a stall is saved at once, because its marker could make a successor fail a healthy job."""
+        has_grown = self._stalled_seconds >= self._saved_seconds + _MIN_STALL_STEP_SECONDS
+        if self._stalled_seconds < self._saved_seconds or (has_grown and not self._requests.is_pending(SaveStall)):
+            self._saved_seconds, self._stall_number = self._stalled_seconds, self._stall_number + 1
+            name = f"{self._stall_prefix}{self._stall_number}-{round(1000 * self._stalled_seconds)}"
+            self._requests.issue(SaveStall(self._job_id, name), now)
         is_due = now - self._saved_at >= _SAVE_INTERVAL_SECONDS and totals != self._saved
-        if has_stall_ended or (is_due and not self._requests.is_pending(SaveTotals)):
+        if is_due and not self._requests.is_pending(SaveTotals):
             self._saved, self._saved_at, self._number = totals, now, self._number + 1
             command = SaveTotals(self._job_id, f"{self._prefix}{self._number}", msgspec.json.encode(totals))
             self._requests.issue(command, now)

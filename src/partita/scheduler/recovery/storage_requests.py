@@ -15,6 +15,7 @@ from partita.scheduler.commands import (
     LoadJob,
     PublishOutput,
     ReadHistory,
+    SaveStall,
     SaveTotals,
     StorageCommand,
 )
@@ -90,7 +91,7 @@ class StorageRequests:
     def find_stall(self, now: float, write_stall: Stall | None) -> Stall | None:
         """Only ReadHistory and ConfirmDefects are short. Others count as blocked if writes are, or after an hour."""
         for request in self._requests.values():
-            if request.error and not isinstance(request.command, DeleteFiles | SaveTotals):
+            if request.error and not isinstance(request.command, DeleteFiles | SaveTotals | SaveStall):
                 return Stall(request.issued_at, now, f"the driver cannot use storage: {request.error}")
             if now - request.issued_at <= _HUNG_COMMAND_SECONDS:
                 continue
@@ -99,7 +100,7 @@ class StorageRequests:
             if isinstance(request.command, ConfirmDefects):
                 reason = "the driver's check of a bad input file has not returned. Check its mount of the input"
                 return Stall(request.issued_at, now, reason)
-            if write_stall and not isinstance(request.command, DeleteFiles | SaveTotals):
+            if write_stall and not isinstance(request.command, DeleteFiles | SaveTotals | SaveStall):
                 since = max(request.issued_at, write_stall.since)
                 return Stall(since, now, f"the driver cannot use storage: {write_stall.reason}")
             is_overdue = now - request.issued_at > _MAX_COMMAND_SECONDS
