@@ -30,7 +30,8 @@ def fit_to_dispatch_rate(
     # A larger wave takes longer to start than one of its tasks runs. Other jobs start and finish tasks meanwhile.
     start_seconds = _START_SECONDS + (competing_job_count * scheduler_share - 1) * (_START_SECONDS + _RESULT_SECONDS)
     wave_size = math.sqrt(total_bytes / config.key_bytes_per_second / start_seconds)
-    tail_bytes = int(config.tail_task_bytes * slot_count * math.sqrt(scheduler_share)) // _SMALL_CLUSTER_SLOT_COUNT
+    # Several schedulers permit shorter tasks, but each task also costs a file (journal/scheduler-processes.md).
+    tail_bytes = int(config.tail_task_bytes * slot_count * math.cbrt(scheduler_share)) // _SMALL_CLUSTER_SLOT_COUNT
     tail_bytes = max(config.tail_task_bytes, min(tail_bytes, config.max_grown_task_bytes // 2))
     config = msgspec.structs.replace(
         config,

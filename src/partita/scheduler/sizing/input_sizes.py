@@ -44,7 +44,7 @@ def build_input_profile(set_input: ResolvedInput, plan: Plan) -> SizeProfile:
         assert isinstance(plan.sink, TableSink)
         return _build_rewrite_profile(set_input, expansion, plan.sink.table.purge_deleted)
     boundaries, sizes = _list_segments(index, expansion)
-    if set_input.is_sparse_fetch:
+    if set_input.is_sparse_fetch and set_input.exchange_profile is not None:  # A prefetch has no positions yet.
         sizes = _estimate_fetch_costs(set_input, boundaries, sizes) + 1  # An empty range would get no task.
     return build_profile(boundaries, sizes)
 
