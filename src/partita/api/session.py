@@ -2,15 +2,15 @@
 
 import dataclasses
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Any, Literal, Self
+from typing import TYPE_CHECKING, Any, BinaryIO, Literal, Self
 
 import msgspec
 
 from partita.api.catalog import Catalog
 from partita.api.dataset import Dataset, DatasetContext, get_bucket_count
-from partita.api.definition import SqlValue, extract_query, format_reader_query, substitute_datasets
+from partita.api.definition import SqlValue, extract_query, format_reader_query, format_value, substitute_datasets
 from partita.api.job import Job, JobLauncher
 from partita.api.partition_check import check_partial_query
 from partita.client.request import JobRequest
@@ -20,6 +20,12 @@ from partita.model.errors import UnsupportedQueryError, UsageError
 from partita.model.functions import DEFAULT_MAX_ERROR_SHARE
 from partita.model.settings import JobSettings
 from partita.model.table import build_table_options
+from partita.udf.definitions import (
+    build_generator_function,
+    describe_arrow_schema,
+    parse_function_options,
+    resolve_file_paths,
+)
 
 if TYPE_CHECKING:
     from partita.storage.verification import VerificationReport
@@ -54,6 +60,32 @@ class Session:
 
     def read_json(self, paths: Paths, **options: SqlValue) -> Dataset:
         return self._read_files("read_json", paths, options)
+
+    def read_files(
+        self,
+        paths: Paths,
+        generator: Callable[[BinaryIO], Iterable[Any]],
+        schema: Any,
+        *,
+        version: str | None = None,
+        files: Sequence[str | os.PathLike[str]] = (),
+        memory: int | str | None = None,
+    ) -> Dataset:
+        """The rows that generator yields for each file, which it receives open, with the absolute path as its name.
+
+        It yields tuples, dictionaries, RecordBatches or Tables with the columns of schema, a pyarrow.Schema. An
+        exception makes the file a bad file. version, files and memory are those of create_function.
+        """
+        catalog, options = self._context.catalog, parse_function_options(version, memory=memory)
+        name, columns = catalog.generate_function_name("read_files"), describe_arrow_schema(catalog.connection, schema)
+        if [column.name for column in columns] != schema.names:
+            raise UsageError(f"schema has the fields {schema.names}: their names must differ in more than case")
+        catalog.add_function(
+            partial(build_generator_function, name, generator, columns, schema, resolve_file_paths(files), options)
+        )
+        types = format_value({column.name: column.type for column in columns})
+        query = f"SELECT * FROM read_files({format_value(paths)}, generator = {name}, columns = {types})"
+        return Dataset(self._context, catalog.define_query(query, ()))
 
     def sql(self, query: str, /, *datasets: Dataset, **arguments: object) -> Dataset:
         """A SELECT over all rows, in which {0} or {name} is a dataset. Other arguments are replaced as by --var."""

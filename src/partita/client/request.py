@@ -92,11 +92,11 @@ def check_max_bad_files(max_bad_files: int) -> None:
 
 
 def _renumber_generated_names(script: str, functions: Sequence[PythonFunction]) -> tuple[str, list[PythonFunction]]:
-    """Numbers the batch functions and the datasets' views in the order of their first use.
+    """Numbers the batch functions, the generators and the datasets' views in the order of their first use.
 
     A session counts its map_batches calls to name them, so a repeated notebook cell has other names.
     """
-    names = [function.name for function in functions if function.kind == "batch"]
+    names = [function.name for function in functions if function.kind in ("batch", "generator")]
     if not names:
         return script, list(functions)
     names += re.findall(r"^CREATE VIEW (dataset_[0-9a-f]{16}) AS$", script, re.MULTILINE)

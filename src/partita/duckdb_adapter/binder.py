@@ -154,6 +154,12 @@ class Binder:
         if document.get("error_type", "").lower() == "internal":
             reason = f"DuckDB fails on its unoptimized plan ({document['error_message'][:80]})"
             raise UnsupportedQueryError("This query", reason, "move subqueries out of join conditions")
+        if "'LOGICAL_GET' does not support serialization" in document.get("error_message", ""):
+            raise UnsupportedQueryError(
+                "A table function such as read_blob, read_text or glob outside SET VARIABLE",
+                "tasks cannot divide its input",
+                "parse each file with a Python generator: Session.read_files(glob, generator, schema)",
+            )
         if document["error"]:
             raise PlanningError(f"{document['error_type'].title()} Error: {document['error_message']}")
         return document

@@ -8,7 +8,7 @@ import duckdb
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
 
-READER_FORMATS: dict[str, Literal["parquet", "csv", "json"]] = {
+READER_FORMATS: dict[str, Literal["parquet", "csv", "json", "python"]] = {
     "read_parquet": "parquet",
     "parquet_scan": "parquet",
     "delta_scan": "parquet",
@@ -18,6 +18,7 @@ READER_FORMATS: dict[str, Literal["parquet", "csv", "json"]] = {
     "read_json_auto": "json",
     "read_ndjson": "json",
     "read_ndjson_auto": "json",
+    "read_files": "python",
 }
 SINGLE_FILE_FUNCTION_NAMES = frozenset(
     {"sniff_csv", "read_single_csv_file", "read_single_json_file", "read_single_parquet_file"}
@@ -63,6 +64,7 @@ FILE_OPTIONS = {
         | {"map_inference_threshold", "maximum_depth", "maximum_object_size", "maximum_sample_files", "records"}
         | {"sample_size", "timestamp_format", "timestampformat"}
     ),
+    "python": frozenset({"columns", "generator"}),
 }
 REFUSED_OPTIONS = {
     **dict.fromkeys(("schema", "bound_schema"), "Partita sets it to read all files with one schema"),

@@ -101,7 +101,9 @@ class _Diagnosis:
 
         Raises BadFileError for a column that cannot be decoded without the job's functions and casts.
         """
-        source, matching_names = self.plan.sources[self.stage_input.source_index], []
+        source, matching_names = self.plan.sources[self.stage_input.source_index], list[str]()
+        if source.generator_name:  # The scan itself reports a bad file.
+            return []
 
         def aggregate_column(name: str, aggregate_sql: str, pipeline: Pipeline) -> pa.Table:
             scan = ScanInput("probe", self.stage_input.source_index, (name,))

@@ -10,12 +10,14 @@ from partita.files.interface import PAGE_BYTES, FileReader
 from partita.files.stores import select_store
 from partita.model.object_version import ObjectVersion
 
+_MAX_READ_BYTES = 1 << 20
+
 
 @contextmanager
 def open_stream(path: str, version: ObjectVersion | None = None) -> Iterator[BinaryIO]:
     """Like ObjectStore.open_file. The stream can seek, and ends at the size that the file had when it was opened."""
     with select_store(path).open_file(path, version) as reader:
-        yield io.BufferedReader(_RawStream(reader))
+        yield io.BufferedReader(RawStream(reader, path))
 
 
 def read_size(path: str, version: ObjectVersion | None = None) -> int:
@@ -26,8 +28,9 @@ def read_size(path: str, version: ObjectVersion | None = None) -> int:
         return reader.version.size_bytes
 
 
-class _RawStream(io.RawIOBase):
-    def __init__(self, reader: FileReader) -> None:
+class RawStream(io.RawIOBase):
+    def __init__(self, reader: FileReader, path: str) -> None:
+        self.name = path
         self._reader = reader
         self._offset = 0
 
@@ -41,6 +44,10 @@ class _RawStream(io.RawIOBase):
         origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._offset, io.SEEK_END: self._reader.version.size_bytes}
         self._offset = max(origins[whence] + offset, 0)
         return self._offset
+
+    def readall(self) -> bytes:
+        """The inherited method reads 8 KiB at a time."""
+        return b"".join(iter(lambda: self.read(_MAX_READ_BYTES), b""))
 
     def readinto(self, buffer: Any) -> int:
         start, margin = self._offset, self._offset % PAGE_BYTES

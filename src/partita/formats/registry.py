@@ -11,6 +11,7 @@ _CLASS_NAMES = {
     "parquet": "partita.formats.parquet.format:ParquetFormat",
     "csv": "partita.formats.csv.format:CsvFormat",
     "json": "partita.formats.json.format:JsonFormat",
+    "python": "partita.formats.python:PythonFormat",
 }
 
 

@@ -35,8 +35,11 @@ class FunctionFile(Record, frozen=True):
 
 class PythonFunction(Record, frozen=True):
     name: str
-    kind: Literal["scalar", "arrow", "batch"]
-    """Kind "scalar" maps values to a value, "arrow" maps arrays to an array, "batch" a RecordBatch to any rows."""
+    kind: Literal["scalar", "arrow", "batch", "generator"]
+    """Kind "scalar" maps values to a value, "arrow" maps arrays to an array, "batch" a RecordBatch to any rows.
+
+    A "generator" maps a file to rows, with the return type of a batch function. SQL cannot call it.
+    """
     parameter_types: tuple[str, ...]
     """DuckDB types as SQL text. A batch function takes one STRUCT, the input row."""
     return_type: str

@@ -158,8 +158,11 @@ class SourceCall(Record, frozen=True):
 class Source(Record, frozen=True):
     """One reader call with its resolved schema. Its listing is stored beside the plan, which stays small."""
 
-    format: Literal["parquet", "csv", "json", "table"]
-    """A "table" lists the files of the Delta table that the job replaces. Each counts as one row group."""
+    format: Literal["parquet", "csv", "json", "python", "table"]
+    """A "table" lists the files of the Delta table that the job replaces. Each counts as one row group.
+
+    A user's generator parses the files of "python".
+    """
     description: str
     """The paths or globs as the user wrote them."""
     options: dict[str, str]
@@ -207,11 +210,18 @@ class Source(Record, frozen=True):
     """The size of the largest directory that holds one of the files, as far as it is known."""
     excess_bucket_row_count: int = 0
     """Under bucketing, the average rows by which the fullest bucket exceeds the median one, in count or file size."""
+    generator_identity: str = ""
+    """PythonFunction.reuse_identity of the generator. Empty if no later job may reuse its rows."""
+
+    @property
+    def generator_name(self) -> str:
+        """That of a PythonFunction for the format "python", and else empty."""
+        return self.options.get("generator", "").strip('"')
 
     @property
     def is_text(self) -> bool:
         """Whether each file is one unit of a scan, with a row count that only reading it reveals."""
-        return self.format in ("csv", "json")
+        return self.format in ("csv", "json", "python")
 
     @property
     def has_row_groups(self) -> bool:

@@ -25,6 +25,8 @@ def compute_fingerprint(*parts: object) -> str:
 
 def fingerprint_reader(source: Source) -> str:
     """Omits the options that only list the columns of Parquet files, since each column has its own fingerprint."""
+    if source.generator_name:
+        return compute_fingerprint(source.format, source.generator_identity, source.columns)
     if source.is_text:
         return compute_fingerprint(source.format, source.options, source.columns)
     options = {name: value for name, value in source.options.items() if name not in ("bound_schema", "hive_types")}

@@ -455,6 +455,8 @@ def _list_function_names(root: Operator, context: PlanContext) -> tuple[str, ...
     names.update(
         fold_case(name) for item in operators if isinstance(item, LocalRecursion) for name in item.function_names
     )
+    inputs = (root, *(child for operator in operators for child in operator.children))
+    names.update(item.source.generator_name for item in inputs if isinstance(item, Scan) and item.source.generator_name)
     return tuple(sorted({batch_names.get(name, name) for name in names}))
 
 

@@ -56,6 +56,8 @@ class _Tracer:
     def trace_operator(self, operator: Operator) -> tuple[Operator, Attribute] | None:
         """Returns operator with a position."""
         if isinstance(operator, Scan):
+            if operator.source.generator_name and not operator.source.generator_identity:
+                return None
             return None if operator.bucket_keys or operator.source.row_group_sample else self._trace_scan(operator)
         if not isinstance(operator, Filter | Project | Unnest | Aggregate):
             return None

@@ -19,7 +19,8 @@ def add_part_filter(root: Operator, leaf: Operator, context: PlanContext) -> Ope
 
     Each part reads all rows of the task, and keeps its own by position, just below the first call.
     """
-    path = find_path(root, leaf) if isinstance(leaf, Scan | Fetch) else ()
+    # Each part would run a user's generator again, whose order of rows no check covers.
+    path = find_path(root, leaf) if isinstance(leaf, Scan | Fetch) and not leaf.source.generator_name else ()
     index = next((index for index, operator in enumerate(path) if calls_python(operator)), None)
     if index is None or (exposed := expose_position(path[index - 1], context)) is None:
         return root

@@ -106,6 +106,8 @@ def _describe_input(plan: Plan, item: StageInput) -> str:
 
 
 def _describe_reader(source: Source) -> str:
+    if source.generator_name:
+        return f"Tasks read {source.description} by the Python generator {source.generator_name}"
     options = ", ".join(
         f"{name} = {value}" for name, value in get_format(source.format).select_duckdb_options(source).items()
     )

@@ -92,6 +92,7 @@ from partita.physical.compression import compress_exchanges
 from partita.physical.function_positions import pass_positions_to_functions
 from partita.physical.retention import choose_state_policy, remove_fixed_retention
 from partita.planner.fallback import attach_fallback, find_size_limits
+from partita.planner.generated_sources import describe_generator
 from partita.planner.retained_scans import insert_retainable_exchanges
 from partita.planner.sinks import (
     check_output_settings,
@@ -253,7 +254,10 @@ def open_logical_plan(
         context = PlanContext(settings, binder, batch_names, reserved_ids=_find_numeric_suffixes(bound))
         context.setting_statements = bound.setting_statements
         context.functions = {fold_case(function.name): function for function in script.functions}
-        context.sources += bound.sources
+        context.sources += (
+            describe_generator(source, listing, script.functions)
+            for source, listing in zip(bound.sources, bound.listings, strict=True)
+        )
         context.listings += bound.listings
         context.notes += [f"SET {name} is ignored: it only tunes a single process" for name in bound.ignored_settings]
         reader = ExpressionReader(Binder(cursor), function_names)
@@ -266,7 +270,7 @@ def open_logical_plan(
         context.function_identities = {
             fold_case(item.name): identity
             for item in script.functions
-            if item.kind != "batch" and (identity := item.reuse_identity)
+            if item.kind in ("scalar", "arrow") and (identity := item.reuse_identity)
             if fold_case(item.name) not in context.try_function_names  # A suppressed error may be transient.
         }
         refuse_reading_earlier_members(script, outputs, context)

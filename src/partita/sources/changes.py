@@ -115,7 +115,7 @@ def _check_source_unchanged(source: Source, changed_paths: Set[str], reported_pa
             raise ChangedInputError(reported_path, f"the table {source.description} has another latest version")
         return
     options = source.call.options
-    if source.options["hive_partitioning"] == "false":  # The absolute patterns may add key=value directories.
+    if source.options.get("hive_partitioning") == "false":  # The absolute patterns may add key=value directories.
         options = options | {"hive_partitioning": "false"}
     with borrow_database() as connection:
         current, _ = resolve_source(connection, source.call.function_name, source.call.patterns, options)

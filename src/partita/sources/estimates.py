@@ -123,7 +123,7 @@ def estimate_source(
     footer_paths, leaves = _read_footers(connection, tuple(candidates) if file_format == "parquet" else ())
     if not footer_paths:
         ratio = _TEXT_COMPRESSION_RATIO if next(iter(sizes)).lower().endswith(_COMPRESSED_EXTENSIONS) else 1
-        if file_format != "parquet" and options and size_bytes * ratio >= thresholds.MIN_SAMPLED_INPUT_BYTES:
+        if file_format in ("csv", "json") and options and size_bytes * ratio >= thresholds.MIN_SAMPLED_INPUT_BYTES:
             rows = format_function_call(file_format, format_path_list([next(iter(candidates))]), options)
             lengths = _measure_value_lengths(connection, rows)
             widths |= {

@@ -141,6 +141,9 @@ def align_glob(glob: str, path: str) -> list[str]:
 
 
 def _expand_directory(directory: str, file_format: str, marker_name: str) -> Expansion:
+    if file_format == "python":
+        raise PlanningError(f"{directory} is a directory: pass read_files a glob of the files in it")
+
     def filter_names(names: Iterable[str]) -> list[str]:
         if file_format == "parquet":  # DuckDB decompresses only text files.
             return list(filter(has_parquet_name, names))

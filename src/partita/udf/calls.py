@@ -215,7 +215,7 @@ class FunctionCaller:
         if None in values:
             return None
         try:
-            result = self._call(values, position, position)
+            result = self.call_implementation(values, position, position)
             result = check_result(self.convert_value, result) if self.convert_value else result
         except BaseException as cause:
             self._handle_failed_row(cause, position, values)
@@ -242,7 +242,7 @@ class FunctionCaller:
     def _call_on_slices(self, positions: Any, arrays: Sequence[Any]) -> list[Any]:
         bounds = int(positions.min()), int(positions.max())
         try:
-            result = self._call(arrays, *bounds)
+            result = self.call_implementation(arrays, *bounds)
             call_state.returned_counts[self.function.name] += len(positions)
             if result.null_count < len(result):
                 call_state.successful_names.add(self.function.name)
@@ -253,14 +253,14 @@ class FunctionCaller:
             self._handle_failed_row(cause, bounds[0], [array[0].as_py() for array in arrays])
             return [[None]]
         parts = []
-        if _can_depend_on_row(cause):
+        if can_depend_on_row(cause):
             for half in (slice(len(positions) // 2), slice(len(positions) // 2, None)):
                 parts += self._call_on_slices(positions[half], [array[half] for array in arrays])
         if not parts or self.function.on_error == "raise":
-            raise self._build_error(cause, bounds, f"a batch of {len(positions)} rows", is_fatal=not parts)
+            raise self.build_error(cause, bounds, f"a batch of {len(positions)} rows", is_fatal=not parts)
         return parts
 
-    def _call(self, arguments: Sequence[Any], first_position: int, last_position: int) -> Any:
+    def call_implementation(self, arguments: Sequence[Any], first_position: int, last_position: int) -> Any:
         _running_function.file_paths = self.file_paths
         record = call_state.record
         record.begin_call(self.function.name, self.function.timeout_seconds, first_position, last_position)
@@ -275,23 +275,23 @@ class FunctionCaller:
         return result
 
     def _handle_failed_row(self, cause: BaseException, position: int, values: Sequence[Any]) -> None:
-        is_row_error = _can_depend_on_row(cause) and not _has_system_message(cause, values)
+        is_row_error = can_depend_on_row(cause) and not _has_system_message(cause, values)
         name, is_raised = self.function.name, self.function.on_error == "raise" or not is_row_error
         call_state.error_counts[name] += not self.is_retry
         if is_raised or name not in call_state.first_errors:
             arguments = ", ".join(map(_ARGUMENT_FORMAT.repr, values))
             is_fatal = is_raised and (not is_row_error or isinstance(cause, FunctionTimeout))
-            error = self._build_error(cause, (position, position), arguments, is_fatal=is_fatal)
+            error = self.build_error(cause, (position, position), arguments, is_fatal=is_fatal)
             call_state.first_errors.setdefault(name, error)
             if is_raised:
                 raise error
         call_state.nulled_row_count += 1
 
-    def _build_error(
+    def build_error(
         self, cause: BaseException, positions: tuple[int, int], arguments: str, *, is_fatal: bool
     ) -> FunctionError:
         details = traceback.TracebackException.from_exception(cause)
-        details.stack[:] = [frame for frame in details.stack if not _is_adapter_frame(frame.filename)]
+        details.stack[:] = [frame for frame in details.stack if not is_adapter_frame(frame.filename)]
         text = f"arguments: {arguments}\n{''.join(details.format())}".rstrip()
         if isinstance(cause, ResultTypeError):
             text = f"its result is invalid: {cause}\narguments: {arguments}"
@@ -299,11 +299,11 @@ class FunctionCaller:
         return call_state.record_error(error, is_fatal=is_fatal)
 
 
-def _is_adapter_frame(file_name: str) -> bool:
+def is_adapter_frame(file_name: str) -> bool:
     return os.path.dirname(file_name) == os.path.dirname(__file__)
 
 
-def _can_depend_on_row(cause: BaseException) -> bool:
+def can_depend_on_row(cause: BaseException) -> bool:
     """A fault of the worker or of the function's definition must not turn rows into NULL."""
     return not any(
         isinstance(error, _ROW_INDEPENDENT_ERRORS)

@@ -116,15 +116,32 @@ def build_batch_function(
                 f"map_batches cannot receive the column {column.name}, because Arrow has no equivalent of "
                 f"{column.type}. Cast it to VARCHAR first."
             )
-    output_columns = columns
-    if schema is not None:
-        with translate_duckdb_errors():
-            relation = connection.from_arrow(schema.empty_table())
-        output_columns = list(map(Column, relation.columns, map(str, relation.types)))
+    output_columns = columns if schema is None else describe_arrow_schema(connection, schema)
     parameter_type, return_type = _format_row_type(columns), f"{_format_row_type(output_columns)}[]"
     return _build_function(
         name, "batch", (parameter_type,), return_type, (_bind_decimal_context(function), schema), file_paths, options
     )
+
+
+def build_generator_function(
+    name: str,
+    generator: Callable[[Any], Any],
+    columns: Sequence[Column],
+    schema: Any,
+    file_paths: Sequence[Path],
+    options: Mapping[str, Any],
+) -> PythonFunction:
+    """columns describe schema, a pyarrow.Schema."""
+    return_type = f"{_format_row_type(columns)}[]"
+    return _build_function(name, "generator", (), return_type, (generator, schema), file_paths, options)
+
+
+def describe_arrow_schema(connection: duckdb.DuckDBPyConnection, schema: Any) -> list[Column]:
+    if not hasattr(schema, "empty_table") or not schema.names:
+        raise UsageError(f"schema is {schema!r}: it must be a pyarrow.Schema with at least one field")
+    with translate_duckdb_errors():
+        relation = connection.from_arrow(schema.empty_table())
+    return list(map(Column, relation.columns, map(str, relation.types)))
 
 
 def _bind_decimal_context(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -135,7 +152,7 @@ def _bind_decimal_context(function: Callable[..., Any]) -> Callable[..., Any]:
 
 def _build_function(
     name: str,
-    kind: Literal["scalar", "arrow", "batch"],
+    kind: Literal["scalar", "arrow", "batch", "generator"],
     parameter_types: tuple[str, ...],
     return_type: str,
     value: object,

@@ -39,6 +39,8 @@ def register_functions(
     the distinct values of a dictionary or constant vector instead of on the rows.
     """
     for function in functions:
+        if function.kind == "generator":
+            continue
         if is_planning:
             from partita.udf.process import FunctionProcess
 
@@ -94,12 +96,7 @@ def _load_callables(
     """Returns the callables that DuckDB needs, by SQL name."""
     from partita.udf.results import ResultChecker
 
-    file_paths = {
-        file.name: str(job_directory / function.file_directory / file.name) if job_directory else file.path
-        for file in function.files
-    }
-    register_files(function, file_paths)
-    code = _load_code(function)
+    code, file_paths = load_function(function, job_directory)
     checker = ResultChecker(duckdb.sqltype(function.return_type, connection=connection))
     callables: dict[str, partial[Any]] = {}
     for name in _list_variants(function):
@@ -135,9 +132,15 @@ def _set_parameter_count(function: "partial[Any]", parameter_count: int) -> Call
     return function
 
 
-def _load_code(function: PythonFunction) -> Any:
+def load_function(function: PythonFunction, job_directory: Path | None) -> tuple[Any, dict[str, str]]:
+    """Returns its unpickled code, and the paths of its files by name."""
+    file_paths = {
+        file.name: str(job_directory / function.file_directory / file.name) if job_directory else file.path
+        for file in function.files
+    }
+    register_files(function, file_paths)
     try:
-        return _unpickle_code(function.name, function.code)
+        return _unpickle_code(function.name, function.code), file_paths
     except (MemoryError, PermanentTaskError):
         raise
     except Exception as error:  # The top level of a module may raise anything.
@@ -182,30 +185,33 @@ def _adapt_batch_function(
     """The first row of each batch gets a list of all output rows, and the others an empty list, for UNNEST."""
     import pyarrow as pa
 
-    def map_batch(batch: Any) -> Any:
-        result, output_schema = function(batch), schema or batch.schema
-        if hasattr(result, "keys") and list(result.keys()) == output_schema.names:  # A dict or a pandas.DataFrame.
-            columns = checker.build_columns(result[name] for name in output_schema.names)
-            result = dict(zip(output_schema.names, columns, strict=True))
-        output = pa.table(result)
-        if output.schema.names != output_schema.names:
-            raise ValueError(f"map_batches returned columns {output.schema.names}, expected {output_schema.names}")
-        if output.schema == output_schema:
-            checker.check_interval_columns(output.columns)
-            return output
-        checker.check_columns(output.columns)
-        return pa.table(checker.remove_column_time_zones(output.columns), output.schema.names).cast(output_schema)
-
     def call_with_rows(rows: Any) -> Any:
         batch = pa.RecordBatch.from_struct_array(rows)
         batches = [batch.slice(index, 1) for index in range(len(batch))] if is_single_row else [batch]
-        outputs = list(map(map_batch, batches))
+        outputs = [convert_table(function(item), schema or item.schema, checker) for item in batches]
         offsets = accumulate([0, *map(len, outputs), *[0] * (len(batch) - len(outputs))])
         output = pa.concat_tables(outputs)
         output_rows = pa.StructArray.from_arrays([column.combine_chunks() for column in output], output.schema.names)
         return pa.ListArray.from_arrays(pa.array(offsets, pa.int32()), output_rows)
 
     return call_with_rows
+
+
+def convert_table(result: Any, schema: Any, checker: "ResultChecker") -> Any:
+    """Returns a Table with schema. result is a RecordBatch, a Table or columns by name."""
+    import pyarrow as pa
+
+    if hasattr(result, "keys") and list(result.keys()) == schema.names:  # A dict or a pandas.DataFrame.
+        columns = checker.build_columns(result[name] for name in schema.names)
+        result = dict(zip(schema.names, columns, strict=True))
+    output = pa.table(result)
+    if output.schema.names != schema.names:
+        raise ValueError(f"the function returned columns {output.schema.names}, expected {schema.names}")
+    if output.schema == schema:
+        checker.check_interval_columns(output.columns)
+        return output
+    checker.check_columns(output.columns)
+    return pa.table(checker.remove_column_time_zones(output.columns), output.schema.names).cast(schema)
 
 
 def _convert_argument(chunked_array: Any) -> Any:

@@ -53,6 +53,7 @@ def _select_columns(plan: Plan, column_name: str | None) -> dict[int, list[str]]
         for stage in plan.stages
         for item in stage.inputs
         if not isinstance(item, ExchangeInput) and not plan.sources[item.source_index].is_replaced_table
+        if not plan.sources[item.source_index].generator_name
         for column in plan.sources[item.source_index].columns
         if column.name in item.column_names
     }

@@ -5,9 +5,11 @@ import subprocess
 import sys
 
 import duckdb
+import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+import partita
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import DEDUPLICATION_SCRIPT, Workspace, finish_command, run_command, start_command
 from tests.support.object_store import (
@@ -73,6 +75,18 @@ def test_every_reader_returns_the_rows_of_duckdb(workspace, url, proxy):
     assert run_job(workspace, url)["object_request_count"] > 0
     reads = [item for item in proxy.requests if item.method == "GET" and "?" not in item.path and item.response_bytes]
     assert reads and all("if-match" in item.headers for item in reads if "_manifest" not in item.path)
+
+
+def test_generator_reads_objects(url):
+    def parse_lines(file):
+        return ((file.name, line.decode().strip()) for line in file)
+
+    for name in "ab":
+        put_object(f"{url}/{name}.lines", b"one\ntwo\n")
+    with partita.connect(slots=1) as session:
+        rows = session.read_files(f"{url}/*.lines", parse_lines, pa.schema({"url": pa.string(), "line": pa.string()}))
+        actual = sorted(tuple(row.values()) for row in rows.to_arrow().to_pylist())
+    assert actual == [(f"{url}/{name}.lines", line) for name in "ab" for line in ("one", "two")]
 
 
 def test_filename_column_has_the_url(workspace, url):

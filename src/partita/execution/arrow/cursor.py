@@ -1,7 +1,7 @@
 """A DuckDB connection that reads and returns streams of Arrow batches in transport encoding."""
 
 import functools
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
 import duckdb
@@ -97,6 +97,24 @@ class Cursor:
             map(copy_views, open_batches()) if view_schema is None else open_batches()
         )
         source.estimated_row_count = estimated_row_count * (_FILTER_ESTIMATE_DIVISOR if checks_sequence else 1)
+
+    def define_arrow_view(
+        self,
+        name: str,
+        columns: tuple[Column, ...],
+        selected_names: Sequence[str],
+        schema: pa.Schema,
+        open_batches: BatchOpener,
+        estimated_row_count: int,
+    ) -> None:
+        """Like define_stream_view, for batches that have schema and no transport encoding."""
+        source, source_name = StreamSource(columns, schema, None, self._stream_errors), f"__partita_stream_{name}"
+        source.open_batches, source.estimated_row_count = open_batches, estimated_row_count
+        register_source(self.connection, source_name, source)
+        values = {column.name: f"CAST(c{index} AS {column.type})" for index, column in enumerate(columns)}
+        select_list = ", ".join(f"{values[item]} AS {quote_identifier(item)}" for item in selected_names)
+        self.define_view(name, f"SELECT {select_list} FROM {quote_identifier(source_name)}")
+        self._sources[name], self._view_keys[name] = source, None
 
     def set_vector_filling(self, is_enabled: bool) -> None:
         if is_enabled != self._is_vector_filling_enabled:

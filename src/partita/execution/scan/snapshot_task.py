@@ -145,7 +145,7 @@ class _SnapshotBuilder:
         return None
 
     def _check_contents(self, entries: list[CatalogEntry]) -> None:
-        if not entries:
+        if not entries or self._source.generator_name:
             return
         with open_session(self._plan, self._context) as session, ExitStack() as stack:
             checker = ContentChecker(session.get_cursor("scan").connection, self._source, self._context, stack)

@@ -23,6 +23,7 @@ from partita.execution.scan.decoder import Decoder
 from partita.execution.scan.decoding_check import check_decoded_rows
 from partita.execution.scan.deleted_rows import checksum_positions, list_live_positions, predict_checksum
 from partita.execution.scan.fetch import fetch_rows
+from partita.execution.scan.generated_rows import GeneratedRows
 from partita.execution.scan.parquet_input import ParquetInput
 from partita.execution.scan.read_ahead import ReadAhead
 from partita.execution.scan.row_request import RowGroup
@@ -118,6 +119,7 @@ class SourceRelation:
         self._version_ids = {split.first_routing_key: split.file.version_id for split in splits}
         self._read_ahead = ReadAhead(context)
         self._row_groups: list[RowGroup] = []
+        self._generated_rows: GeneratedRows | None = None
         self._listed_splits = splits
         self._key_range = positions.key_range if positions else ALL_KEYS
         self.omitted_row_count = 0
@@ -194,6 +196,10 @@ class SourceRelation:
     def define_scan_view(self, cursor: Cursor, key_range: KeyRange) -> None:
         keys = key_range if isinstance(self._input, ScanInput) else ALL_KEYS
         splits = _clip_splits(self._splits, keys)
+        if self._source.generator_name:
+            self._generated_rows = GeneratedRows(self._source, splits, self._pipeline)
+            self._generated_rows.define_view(cursor, self.name, self._input.column_names)
+            return
         constants = dict.fromkeys(self._list_constant_columns(), "''")
         source = msgspec.structs.replace(self._source, column_expressions=self._source.column_expressions | constants)
         struct_names = [column.name for column in self._stored_columns if column.type.startswith("STRUCT")]
@@ -288,6 +294,9 @@ class SourceRelation:
             checksums.insert(0, expected)
         elif self._source.has_row_groups:
             ledger.inputs[self.name] += self.count_view(cursor, key_range)
+        elif self._generated_rows:
+            if self._can_recount_text():
+                ledger.inputs[self.name] += RowSetChecksum(self._generated_rows.count_rows())
         elif self._can_recount_text() and self._pipeline.is_sampled(1, _TEXT_COST_RATIO * self._source.estimated_bytes):
             self._context.counters.input_bytes += sum(split.file.size_bytes for split in splits)
             file_format = get_format(self._source.format)
