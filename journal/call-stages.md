@@ -22,6 +22,8 @@ The rule runs after the exchanges are placed, and restores the distribution if a
 A row that fails a `CASE` condition gets a short key instead of a digest, so its arguments are never evaluated. NULL as that key
 would have sent all such rows to one task. A row without a result fails the job, so a lost result cannot become NULL.
 
+With about a third of all built-in calls forced into such stages, 400 queries of the fuzzer gave no wrong result. That patch was not committed.
+
 A call stays in its stage in a join condition, in a recursion's step, below a `LIMIT` that ends a scan early (a stage of its own
 would score the whole input), and in a retained scan, whose results would otherwise no longer be reused.
 
@@ -35,4 +37,5 @@ may have held no unit. A process chooses its devices once, so an executor keeps 
 
 `python -m benchmarks.function_stages`: 100,000 pages, a function that sleeps 1 ms a row in batches of 64, four units, four cores of a shared machine.
 The units were inside the function for 97.8%, 97.5% and 97.3% of the stage's 26 s, against a target of 90%. Each output equalled DuckDB's.
+With [growing batches](slow-functions.md), on a busier machine, they were for 96.8%, 96.3% and 96.8%.
 So no second task per unit and no further prefetch were built. No GPU was tested.
