@@ -18,3 +18,14 @@ The driver's discovery listed all of `jobs/` every few seconds. Nightly jobs hav
 An entry only selects a job to read, so a stale one costs a lookup. `status` lists days from the newest until it has 20 jobs. `gc` lists a queue, whose names
 state when a job can first be due. It visits an overwrite until the replaced output is gone, and any other job once, after the retention period.
 Open jobs come from the listing of the storage directory. Jobs of earlier releases are indexed by the next driver or `gc`; until then both commands read every job.
+
+## Figures
+
+`benchmarks.old_jobs` on a local disk, with 100 jobs a day, after one `gc`. Milliseconds of three calls in one process, without its start. The jobs were created without fsync.
+
+| Jobs | `status` before | after | `gc` before | after |
+|---|---|---|---|---|
+| 2,800 | 225, 148, 152 | 5.9, 5.6, 5.9 | 371, 410, 333 | 1.5, 1.2, 1.1 |
+| 28,000 | 2,003, 1,918, 2,019 | 5.6, 5.1, 5.0 | 1,274, 1,241, 1,306 | 2.3, 1.9, 1.4 |
+
+The web interface's list, and one check by each new driver, still read every job. The submission's added operations were not timed on a network mount.

@@ -62,7 +62,7 @@ A prefix takes 2 to 5 s, and a stop discards up to a whole task, so neither give
 instead runs one task beyond a worker's slots, and the lender commits a prefix only if that lasts. The price is the memory of one small task.
 The first rule missed the fetch of `LIMIT 5`, whose tasks are sized by their row groups and not by their five rows: it waited 5.6 s.
 Borrowing ends after 3 slot-seconds, so that a large job of small tasks does not overload workers for long. In the scheduler's model, a job of ten
-tasks of 0.5 s then takes 12.5 s, until a long task ends. With a limit of 30 it takes under 8 s, but any limit has this step. It remains a known issue.
+tasks of 0.5 s then takes 12.5 s, until a long task ends. With a limit of 30 it takes under 8 s, but any limit has this step (see "Small jobs").
 
 ## Measurements
 
@@ -90,3 +90,49 @@ Dividing tasks has no measurable cost without faults. The main job on 1.4 GB wit
 | c422b928, before prefixes | 17.0, 17.9, 17.8 | 8 |
 | With prefixes | 18.6, 16.7, 18.4 | 12 |
 | The same, with no task divided | 16.4, 17.8, 19.2 | 12 |
+
+## Where the lost time went
+
+The same benchmark, with each attempt's start and end from the workers' logs. The machine's load was 25 to 100 on 32 cores, and moved wall times by more than the
+faults did, so the last column divides the wall time by that of the committed attempts. That hides the prefixes' own cost. Without a fault it is 1.02 at level 12, and 1.12 at level 1.
+
+At level 12, every prefix had two row groups of 3 s although the interval was 3.5 s: the sink buffers the first without compressing it, so the second query began
+before any request. An assignment now states its prefix, as a share from the stage's rate. I first also delayed the request for such attempts, which only lost time in the model.
+
+| Workers live 10 to 20 s | Wall seconds | Slot-seconds lost with each attempt | Normalized |
+|---|---|---|---|
+| Level 12, before | 151.8, 105.8, 134.1 | 3.9, 3.1, 3.5 | 1.47, 1.33, 1.46 |
+| Level 12, after | 114.8, 132.7 | 2.4, 2.2 | 1.29, 1.31 |
+| Level 1, before | 11.6, 12.6, 15.2 | | 1.30, 1.35, 1.47 |
+| Level 1, after | 11.8, 11.2, 12.6 | | 1.32, 1.26, 1.28 |
+
+At level 1 no task outlasts the interval, so the difference is probably the number of kills: the worst run had five. What remains is half a row group and about a second
+of start-up for each kill, and the attempts that run before the second separate loss. Counting the first loss would cut tasks after every outage.
+
+## A slow worker
+
+One run took 1.81x. A source's only snapshot task had waited 5.7 s on the slow worker, because a set without timings was duplicated only after 60 s, and the worker's
+mark had expired in time for a task of the tail. Now such a snapshot is duplicated after 2 s, and the mark lasts as long as the slow attempt ran. Tests show both.
+One further run of each version met neither case, and both gave 1.40, normalized. A slot that is lost outright gives 1.33 on four workers, so 1.15 needs eight or more. That was not run.
+
+## Small jobs
+
+`LIMIT 5` had 24 fetch tasks, of which 23 were empty, because only a refresh's fetch was sized by its rows. Now every fetch with fewer rows than half its row groups is.
+The job fell from 0.8-1.8 s to 0.6-0.9 s in six runs each. The slowest command of each three took 4.1 s twice before, and 3.4 and 5.1 s after: the client needs about 1 s of
+CPU time to import and plan, and had a fraction of a core. It was not timed on a free core.
+
+The step at 3 slot-seconds of borrowing is gone: a job that would wait for longer than it has run borrows again, or has one attempt commit a prefix.
+
+| 30 equal jobs of 0.2 GB | The median ends at |
+|---|---|
+| Before | 68%, 63% |
+| A job that gets an estimate is charged for the slots that it has used | 68%. The first jobs end after 3 s instead of 11, but all return once 0.1 s is paid off. |
+| The same, with at least 1 s | 67%, 65% |
+| And no borrowing behind three other jobs | 57%, 55% |
+
+The scheduler's model had hidden the cause, because a borrowed slot costs no CPU time there. The last rule was not measured without the charge.
+
+## A queued task that kills its worker
+
+It starts during its predecessor's commit, so the driver charged the predecessor, and queued the task again behind the next one. After two such losses it is no longer
+queued, and nothing is queued behind a task with two losses of its own. One loss is not enough, because a task that cannot be queued makes its job recall queues.
