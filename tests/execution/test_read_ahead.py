@@ -12,7 +12,8 @@ CONTENT = pa.py_buffer(random.Random(1).randbytes(MIB + 1) * 200)
 
 
 class RecordingFile:
-    def __init__(self):
+    def __init__(self, is_object=False):
+        self.is_object = is_object
         self.requests = []
         self.requested_bytes = 0
 
@@ -52,6 +53,17 @@ def test_requested_bytes_follow_the_limit(context):
         if index % 20 == 19:
             assert file.requested_bytes == (index + 1) * MIB + read_ahead.limit_bytes
     read_ahead.close()
+
+
+def test_small_row_groups_of_an_object_share_requests(context):
+    file, read_ahead = RecordingFile(is_object=True), ReadAhead(context)
+    ranges = [range(index * MIB // 2, index * MIB // 2 + 1000) for index in range(64)]
+    for byte_range in ranges:
+        read_ahead.schedule_streams(file, [[byte_range]])
+    for byte_range in ranges:
+        start, end = byte_range.start, byte_range.stop
+        assert read_ahead.read_range(file, start, end) == CONTENT[start:end]
+    assert len(file.requests) == 8
 
 
 def test_any_range_can_be_read_in_any_order(context):

@@ -26,6 +26,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
 from partita.storage.submission import build_job_spec, generate_job_id, submit_job
 from tests.support.inline import InlineJob
+from tests.support.object_store import STORAGE_OPTIONS
 
 
 class SimulatedCrash(BaseException):
@@ -103,12 +104,16 @@ def _count_steps(stage, result):
 
 
 def read_with_deltalake(table_path, version=None) -> pa.Table:
-    builder = QueryBuilder().register("rows", DeltaTable(table_path, version))
+    builder = QueryBuilder().register("rows", DeltaTable(table_path, version, _get_options(table_path)))
     return pa.table(builder.execute('SELECT * FROM "rows"').read_all())
 
 
 def read_with_polars(table_path, version=None) -> pa.Table:
-    return pl.read_delta(str(table_path), version=version).to_arrow()
+    return pl.read_delta(str(table_path), version=version, storage_options=_get_options(table_path)).to_arrow()
+
+
+def _get_options(table_path) -> dict[str, str] | None:
+    return STORAGE_OPTIONS if str(table_path).startswith("s3://") else None
 
 
 def assert_table_equals(

@@ -33,8 +33,8 @@ CLIENT_ENVIRONMENT = {
     "AWS_EC2_METADATA_DISABLED": "true",
 }
 STORAGE_OPTIONS = {name: value for name, value in CLIENT_ENVIRONMENT.items() if "EC2" not in name}
-STORAGE_OPTIONS["AWS_ALLOW_HTTP"] = "true"
-"""For deltalake and Polars."""
+STORAGE_OPTIONS |= {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{SERVER_PORT}", "AWS_ALLOW_HTTP": "true"}
+"""For deltalake and Polars. They bypass the proxy, which needs the GIL that deltalake holds during a request."""
 CLEAN_SCRIPT_PATH = Path(__file__).parents[2] / "examples/clean.sql"
 _ERROR_CODES = {403: "AccessDenied", 409: "ConditionalRequestConflict", 500: "InternalError", 503: "SlowDown"}
 
@@ -225,6 +225,19 @@ def put_object(url: str, content: bytes) -> None:
 def list_objects(url: str) -> list[str]:
     """Returns the keys below url, relative to it."""
     return [item["path"][len(get_key(url)) + 1 :] for item in connect_to_server().list(get_key(url)).collect()]
+
+
+def read_object(url: str) -> bytes:
+    return bytes(connect_to_server().get(get_key(url)).bytes())
+
+
+def delete_object(url: str) -> None:
+    connect_to_server().delete(get_key(url))
+
+
+def assert_no_credentials(directory: Path) -> None:
+    for path in filter(Path.is_file, directory.rglob("*")):
+        assert not any(key.encode() in path.read_bytes() for key in (ACCESS_KEY, SECRET_KEY)), path
 
 
 def generate_crawl(directory: Path, file_count: int = 3) -> None:

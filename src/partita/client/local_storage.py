@@ -12,9 +12,12 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import PurePath
 
+import xxhash
+
 from partita.files.posix.real_paths import OUTAGE_ERRNOS, resolve_real_path
 from partita.model.errors import PartitaError, PlanningError, StorageUnavailableError
 from partita.model.job import Cancellation, JobHistory
+from partita.model.paths import is_object_url
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, empty_trash, remove_entries
 from partita.storage.commit_directory import remove_commit_directory
@@ -293,6 +296,8 @@ def _find_directory(output_path: str) -> str:
 
     Each spelling of output_path selects the directory of its real path. 0.5.0 did not resolve symbolic links.
     """
+    if is_object_url(output_path):  # The directory is in the working directory.
+        output_path = os.path.abspath(xxhash.xxh3_64_hexdigest(output_path.encode()))
     real_paths, literal_paths = map(_list_candidate_directories, (resolve_real_path(output_path), output_path))
     is_writable = os.access(os.path.dirname(real_paths[0]), os.W_OK)  # The output itself may be a link.
     default_path = (real_paths if is_writable else literal_paths)[0]

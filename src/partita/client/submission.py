@@ -28,9 +28,11 @@ from partita.model.errors import (
     JobNotFoundError,
     PlanningError,
     StorageUnavailableError,
+    UnsupportedQueryError,
     UsageError,
 )
 from partita.model.job import Failure, JobSpec
+from partita.model.paths import is_object_url
 from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
 from partita.storage.committer import check_output_path, find_recorded_write, get_committer
@@ -49,7 +51,14 @@ class Submission(NamedTuple):
 
 
 def parse_request(request: JobRequest) -> Script:
-    return msgspec.structs.replace(parse_script(request.script), functions=request.functions)
+    script = msgspec.structs.replace(parse_script(request.script), functions=request.functions)
+    if is_object_url(script.output_path) and request.settings.table is None:
+        raise UnsupportedQueryError(
+            f"Writing plain files to {script.output_path}",
+            "many objects cannot appear at once",
+            "write a table, with --output-format delta or write_delta",
+        )
+    return script
 
 
 def submit_to_cluster(storage_directory: str, request: JobRequest) -> Submission | JobStatus:

@@ -14,7 +14,7 @@ from partita.duckdb_adapter.tokens import Token, get_text, split_tokens, strip_p
 from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PlanningError, StorageUnavailableError, UnsupportedQueryError
-from partita.model.paths import is_object_url
+from partita.model.paths import S3_PREFIX, is_object_url, normalize_path
 from partita.model.plan import CsvFraming, ParquetOptions
 
 _OPTION_ALIASES = {
@@ -64,9 +64,11 @@ def parse_output_path(text: str, tokens: Sequence[Token]) -> str:
     if placeholder := PLACEHOLDER.search(path):
         raise PlanningError(f"the output path contains {placeholder[0]}: pass --var {placeholder[1]}=VALUE")
     if is_object_url(path):
-        raise UnsupportedQueryError(f"The output {path}", "S3 can only be read", "write to a mounted file system")
+        if (url := normalize_path(path)) != path.rstrip("/") or "/" not in url.removeprefix(S3_PREFIX):
+            raise PlanningError(f"the output path {path!r} must be s3://BUCKET/PREFIX, without '.', '..' or '//'")
+        return url
     if not path or "://" in path or path.upper() in ("STDOUT", "/DEV/STDOUT"):
-        raise PlanningError(f"the output path {path!r} is not a directory on a mounted file system")
+        raise PlanningError(f"the output path {path!r} is not a directory on a mounted file system or S3")
     # abspath alone would cancel "link/..", which names the parent of the link's target.
     head, separator, tail = f"{os.path.expanduser(path)}/".rpartition("/../")
     if separator:

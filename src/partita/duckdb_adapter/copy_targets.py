@@ -7,12 +7,15 @@ from contextlib import suppress
 
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.job import OUTPUT_MANIFEST_NAME
+from partita.model.paths import is_object_url
 
 
 def find_common_directory(paths: Sequence[str]) -> str:
     """Returns the parent of all paths. It may exist, for --overwrite, only if it holds nothing else."""
     if repeated_paths := [path for path, count in Counter(paths).items() if count > 1]:
         raise PlanningError(f"two COPY statements write {repeated_paths[0]}: combine their queries with UNION ALL")
+    if any(map(is_object_url, paths)):
+        raise UnsupportedQueryError("Writing several outputs to S3", "they cannot appear together", "run one job each")
     directory, names = os.path.commonpath(paths), [os.path.basename(path) for path in paths]
     if OUTPUT_MANIFEST_NAME in names:
         raise PlanningError(f"the name {OUTPUT_MANIFEST_NAME} is reserved: choose another output path")

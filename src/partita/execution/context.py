@@ -58,6 +58,8 @@ class TaskContext:
     """Whether the attempt should end after its current query."""
     local_directory: Path | None = None
     """Set for a load of a group, which writes its exchange files there."""
+    upload_directory: Path | None = None
+    """A local directory that replaces job_directory for output files, which are then uploaded to an object store."""
     report_input_consumed: Callable[[], object] = bool
     """Called once only the writes, checks and commit of the result remain."""
     last_read_path: str | None = field(default=None, init=False)
@@ -91,6 +93,9 @@ class TaskContext:
         path = f"{prefix}{self.file_prefix}-{len(self.allocated_paths)}{suffix}"
         self.allocated_paths.append(path)
         return path
+
+    def get_output_path(self, path: str) -> Path:
+        return (self.upload_directory or self.job_directory) / path
 
     def get_local_path(self, index: int) -> Path:
         """An ExchangeFile is local if its path is absolute."""

@@ -12,8 +12,8 @@ from partita.model.settings import JobSettings
 def compress_exchanges(exchanges: Sequence[Exchange], settings: JobSettings, output_path: str) -> tuple[Exchange, ...]:
     """A local disk moves bytes faster than zstd level 1 compresses them. A network file system usually does not.
 
-    The storage directory is on the file system of output_path. A retained run is compressed once and read by many
-    jobs, when the page cache no longer holds it.
+    The storage directory is on the file system of output_path, and a URL counts as a network mount. A retained run is
+    compressed once and read by many jobs, when the page cache no longer holds it.
     """
     compression = run_compression = settings.shuffle_compression
     if compression == "auto":

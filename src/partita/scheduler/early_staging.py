@@ -6,6 +6,7 @@ therefore learns of each: a winner's files must all belong in the output, and a 
 
 from partita.model.assignment import Attempt, StagingDirectory
 from partita.model.job import JobSpec, TaskManifest, TaskRecord
+from partita.model.paths import is_object_url
 from partita.model.plan import Sink, TableSink
 from partita.model.task import OutputFile
 from partita.scheduler.commands import CreateStaging, LinkSavedFiles
@@ -31,7 +32,8 @@ class EarlyStaging:
         self._winners: dict[_TaskKey, TaskRecord] = {}
         """Of the tasks that have unreported attempts."""
         self._saved_manifests: list[TaskManifest] = []
-        requests.issue(CreateStaging(spec.job_id, context.epoch, spec.overwrite), context.now)
+        if not is_object_url(sink.path):  # Otherwise the attempts upload their files.
+            requests.issue(CreateStaging(spec.job_id, context.epoch, spec.overwrite), context.now)
 
     def offer_directory(self, task: TaskState, attempt_id: str) -> StagingDirectory | None:
         """Return the directory into which a new attempt of the task is to link its files."""

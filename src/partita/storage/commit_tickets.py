@@ -19,14 +19,17 @@ from partita.model.errors import (
     StorageUnavailableError,
 )
 from partita.model.job import JobHistory, JobSpec, Resumption
+from partita.model.paths import is_object_url
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
+from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_path import is_output_present, open_mount
 from partita.storage.publisher import catch_permanent_error
 from partita.storage.records import decode_record
 from partita.storage.reserve import NO_SPACE_ERRNOS
+from partita.storage.trees import select_tree
 
 
 @translate_storage_errors()
@@ -36,6 +39,9 @@ def generate_ticket_path(storage: Storage, output_path: str) -> str:
     It is in the highest writable ancestor of output_path, up to the one that contains the storage directory, because
     every driver can reach that one, and users rarely remove it. Raises PlanningError if none is writable.
     """
+    if is_object_url(output_path):  # The ticket is an empty object.
+        is_shared = read_commit_directory(storage) is None
+        return f"{output_path}/{DATA_DIRECTORY}/{layout.TICKET_PREFIX}{storage.generate_token()}" if is_shared else ""
     real_paths = [storage.get_real_path(path) for path in ("", posixpath.dirname(output_path))]
     common_path = posixpath.commonpath(real_paths)
     if common_path == real_paths[0] or read_commit_directory(storage) is not None:
@@ -65,7 +71,9 @@ def create_ticket(storage: Storage, ticket_path: str) -> None:
 
     That copy has ticket_path and lies in generate_private_directory, where gc finds it if the caller is killed.
     """
-    if ticket_path:
+    if is_object_url(ticket_path):
+        select_tree(storage, ticket_path).create_empty_file(ticket_path)
+    elif ticket_path:
         with open_mount(storage, ticket_path) as (root, path):
             root.create_directory(parent_path := posixpath.dirname(path))
             root.create_directory(path)
@@ -133,6 +141,8 @@ def remove_ticket(storage: Storage, ticket_path: str) -> None:
             if error.errno not in (errno.ENOENT, errno.EROFS):
                 raise
 
-    if ticket_path:
+    if is_object_url(ticket_path):
+        catch_permanent_error(lambda: select_tree(storage, ticket_path).remove_file(ticket_path))
+    elif ticket_path:
         with open_mount(storage, ticket_path) as (root, path):
             catch_permanent_error(remove_directories)

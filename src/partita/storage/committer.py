@@ -23,6 +23,7 @@ from partita.model.job import (
     StageLedger,
     TaskManifest,
 )
+from partita.model.paths import is_object_url
 from partita.model.plan import Plan, Sink, TableSink
 from partita.model.settings import JobSettings
 from partita.model.table import TableIntent
@@ -42,6 +43,7 @@ from partita.storage.delta import publish as delta
 from partita.storage.delta.checkpoint import write_checkpoint_if_due
 from partita.storage.delta.entry import arrange_version, name_table_file
 from partita.storage.delta.identity import find_applied_write
+from partita.storage.delta.object_publish import ObjectTablePublisher, check_object_output, stage_object_version
 from partita.storage.delta.previous_version import prepare_previous_version
 from partita.storage.earlier_commits import add_preconditions, upgrade_intent
 from partita.storage.input_summary import InputSummary
@@ -110,15 +112,21 @@ def get_committer(settings: JobSettings | Sink) -> Committer:
         delta.check_existing_table,
         name_table_file,
         arrange_version,
-        delta.TablePublisher,
+        _create_table_publisher,
         delta.check_committed_version,
         find_applied_write,
         delta.read_table_head,
     )
 
 
+def _create_table_publisher(store: JobStore, spec: JobSpec, history: JobHistory) -> Publisher:
+    return (ObjectTablePublisher if is_object_url(spec.output_path) else delta.TablePublisher)(store, spec, history)
+
+
 def check_output_path(storage: PosixStorage, spec: JobSpec) -> None:
     """Raise PlanningError unless the job can publish to its output path."""
+    if is_object_url(spec.output_path):
+        return check_object_output(spec)
     check_publishable(storage, spec, get_committer(spec.settings).check_existing)
 
 
@@ -149,6 +157,8 @@ def stage_output(
 
 
 def _stage_files(store: JobStore, epoch: int, result: JobResult, partial_output: PartialOutput | None) -> CommitIntent:
+    if is_object_url(result.spec.output_path):
+        return stage_object_version(store, epoch, result)
     if partial_output is not None and (intent := _complete_output(store, result, partial_output)):
         return intent
     staging = create_staging_directory(store, epoch, result.spec.overwrite, has_link_permit=False)

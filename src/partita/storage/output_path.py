@@ -11,6 +11,7 @@ from pathlib import PurePath
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.errors import PlanningError, UsageError
 from partita.model.job import OUTPUT_MANIFEST_NAME, JobSpec, ManifestFile, OutputManifest
+from partita.model.paths import is_object_url
 from partita.storage import layout
 from partita.storage.cluster import find_latest_epoch_number
 from partita.storage.commit_directory import read_commit_directory
@@ -18,6 +19,7 @@ from partita.storage.delta.log import DATA_DIRECTORY, LOG_DIRECTORY
 from partita.storage.interface import Storage, is_present, translate_storage_errors
 from partita.storage.output_manifest import find_output_manifest, list_output_names, list_present_names, parse_writes
 from partita.storage.posix import PosixStorage
+from partita.storage.trees import select_tree
 
 
 @translate_storage_errors()
@@ -62,6 +64,8 @@ def check_parent_writable(
     storage: Storage, output_path: str, process_name: str, is_skipped: Callable[[str], bool] = lambda _: False
 ) -> None:
     """Raise PlanningError unless this process may write to the nearest existing ancestor that is not skipped."""
+    if is_object_url(output_path):
+        return
     with storage.open_directory("") as root:
         for ancestor in PurePath(output_path).parents:
             with suppress(FileNotFoundError):
@@ -110,8 +114,12 @@ def check_committed_output(storage: Storage, output_path: str, job_id: str, comm
 def open_mount(storage: Storage, output_path: str) -> Iterator[tuple[Storage, str]]:
     """Yield the open storage directory, and the output's path relative to it.
 
-    During a remount, an absolute path gives ENOENT although it exists. This one works, or raises another error.
+    During a remount, an absolute path gives ENOENT although it exists. This one works, or raises another error. A URL
+    stays as it is.
     """
+    if is_object_url(output_path):
+        yield storage, output_path
+        return
     with translate_storage_errors(), storage.open_directory(storage_path := storage.get_real_path("")) as root:
         root.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
         yield root, os.path.relpath(storage.get_real_path(output_path), storage_path)
@@ -119,9 +127,9 @@ def open_mount(storage: Storage, output_path: str) -> Iterator[tuple[Storage, st
 
 def is_output_present(storage: Storage, output_path: str) -> bool:
     """Also returns True for an inaccessible path, whose next use reports the error."""
-    with open_mount(storage, output_path) as location:
+    with open_mount(storage, output_path) as (root, path):
         try:
-            return is_present(*location)
+            return is_present(select_tree(root, path), path)
         except (NotADirectoryError, PermissionError) as error:
             return isinstance(error, PermissionError)
 

@@ -108,10 +108,7 @@ def stage_directory(
 ) -> CommitIntent:
     """Complete the directory, and write _manifest.json. Raises LostOutputFilesError or OSError."""
     plan = result.plan
-    _check_row_count(result, content)
-    _check_file_names(content.files, plan.sink)
-    intent = CommitIntent(staging.commit_id, staging.path, time.time(), content.table_intent)
-    generated_files = _encode_manifests(result, content, intent, store.read_input_record())
+    intent, generated_files = build_intent(store, staging, result, content)
     with _open_job_directory(store, staging.path) as job_directory:
         # The generated files are written outside the directory, so that its listing need not wait for them.
         contents = {**generated_files, **content.private_files}
@@ -137,6 +134,16 @@ def stage_directory(
             intent = msgspec.structs.replace(intent, table=table)
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
     return intent
+
+
+def build_intent(
+    store: JobStore, staging: StagingDirectory, result: JobResult, content: StagedContent
+) -> tuple[CommitIntent, dict[str, bytes]]:
+    """Check content. Also return the manifests, by their paths in the output."""
+    _check_row_count(result, content)
+    _check_file_names(content.files, result.plan.sink)
+    intent = CommitIntent(staging.commit_id, staging.path, time.time(), content.table_intent)
+    return intent, _encode_manifests(result, content, intent, store.read_input_record())
 
 
 def get_private_path(staging_path: str, name: str) -> str:

@@ -21,6 +21,7 @@ class ObjectTree:
 
     def __init__(self, url: str) -> None:
         self.directory = normalize_path(url)
+        self._listed_objects: dict[str, client.ObjectInfo] = {}
 
     def resolve_path(self, path: str) -> str:
         return normalize_path(join_path(self.directory, path))
@@ -37,7 +38,10 @@ class ObjectTree:
         self, path: str, *, follow_symlinks: bool = True, prefetches_entries: bool = False
     ) -> AbstractContextManager[Self]:
         """Also succeeds for an absent directory."""
-        return nullcontext(type(self)(self.resolve_path(path)))
+        directory = type(self)(self.resolve_path(path))
+        if prefetches_entries:
+            directory._listed_objects = client.list_children(directory.directory)[0]
+        return nullcontext(directory)
 
     def create_empty_file(self, path: str) -> None:
         client.write_object(self.resolve_path(path), b"")
@@ -46,7 +50,7 @@ class ObjectTree:
         return client.read_latest(self.resolve_path(path), offset, None if max_bytes == sys.maxsize else max_bytes)
 
     def get_info(self, path: str) -> FileInfo:
-        info = read_entry(self.resolve_path(path))
+        info = self._listed_objects.get(path) or read_entry(self.resolve_path(path))
         return FileInfo(False, info.version.size_bytes, info.modified_at, 1) if info else FileInfo(True, 0, 0, 1)
 
     def list_directory(self, path: str) -> list[str]:

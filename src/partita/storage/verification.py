@@ -10,9 +10,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
+from partita.files.streams import open_stream
 from partita.model.errors import UsageError
 from partita.model.file_names import PARQUET_EXTENSION, TEXT_CODECS, TEXT_EXTENSIONS, get_extension
 from partita.model.job import ManifestFile
+from partita.model.paths import is_object_url
 from partita.model.plan import CsvFraming
 from partita.model.record import Record
 from partita.storage.interface import translate_storage_errors
@@ -66,7 +68,8 @@ def verify_file(
 ) -> str | None:
     try:
         with open_uncached(os.path.join(directory, expected.path)) as file:
-            size_bytes = os.fstat(file.fileno()).st_size
+            size_bytes = file.seek(0, os.SEEK_END)
+            file.seek(0)
             if size_bytes != expected.size_bytes:
                 return f"has {size_bytes} bytes, expected {expected.size_bytes}"
             hasher = xxhash.xxh3_64()
@@ -115,8 +118,9 @@ def _count_csv_rows(blocks: Iterable[bytes], framing: CsvFraming) -> int:
 @contextmanager
 def open_uncached(path: str) -> Iterator[BinaryIO]:
     """Cached pages would hide data that storage has lost. Adds path to the errors of reads."""
-    with open(path, "rb") as file:
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    with open_stream(path) if is_object_url(path) else open(path, "rb") as file:
+        if not is_object_url(path):
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         try:
             yield file
         except OSError as error:

@@ -18,12 +18,14 @@ from partita.execution.context import TaskContext
 from partita.execution.exchange.group_result import combine_results
 from partita.execution.runner import execute_task
 from partita.execution.scan.late_writes import CheckBacklog
+from partita.execution.table.uploads import run_and_upload
 from partita.files.s3.client import request_totals
 from partita.model import errors
 from partita.model.assignment import AttemptFailure, FailureKind
 from partita.model.identifiers import fold_case
 from partita.model.job import Expiration, Failure, TaskManifest, TaskRecord
-from partita.model.plan import Plan
+from partita.model.paths import is_object_url
+from partita.model.plan import Plan, TableSink
 from partita.model.requirements import collect_requirements
 from partita.model.task import GroupCleanup, GroupCommit, MergeTask, QueryTask, TaskResult
 from partita.scheduler.graph.layout import parse_set_name
@@ -167,7 +169,11 @@ class AttemptRunner:
         worker_umask = os.umask(0o077)
         os.umask(worker_umask | plan.sink.umask)
         try:
-            result = execute_task(request.assignment.task, plan, context)
+            run_task = functools.partial(execute_task, task, plan, context)
+            if isinstance(plan.sink, TableSink) and is_object_url(plan.sink.path):
+                result = run_and_upload(run_task, task, plan.sink, request.assignment.attempt.submission_id, context)
+            else:
+                result = run_task()
             call_counts = call_state.check_error_limits(
                 function
                 for function in plan.functions

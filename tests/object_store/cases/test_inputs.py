@@ -13,13 +13,11 @@ import partita
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import DEDUPLICATION_SCRIPT, Workspace, finish_command, run_command, start_command
 from tests.support.object_store import (
-    ACCESS_KEY,
     CLEAN_SCRIPT_PATH,
-    SECRET_KEY,
     STORAGE_OPTIONS,
-    connect_to_server,
+    assert_no_credentials,
+    delete_object,
     generate_crawl,
-    get_key,
     put_object,
     upload_directory,
 )
@@ -120,6 +118,7 @@ def test_glob_of_more_than_one_page(workspace, url, proxy):
 
 def test_main_job_survives_faults_and_coalesces_reads(workspace, url, proxy, crawl_script):
     workspace.script.write_text(crawl_script)
+    proxy.add_fault("list-type", "truncate", 2)
     for period, action in ((5, 503), (7, "truncate"), (11, "lose_reply")):
         proxy.add_fault("GET|HEAD", action, 1000, period)
     run_job(workspace, url)
@@ -132,7 +131,7 @@ def test_main_job_survives_faults_and_coalesces_reads(workspace, url, proxy, cra
 @pytest.fixture
 def crawl_script(workspace, url):
     for path in (workspace.directory / "pages").iterdir():
-        connect_to_server().delete(f"{get_key(url)}/pages/{path.name}")
+        delete_object(f"{url}/pages/{path.name}")
         path.unlink()
     generate_crawl(workspace.directory)
     upload_directory(workspace.directory, url)
@@ -192,11 +191,6 @@ def submit_job(cluster, workspace, url, **options):
     return cluster.submit_script(DEDUPLICATION_SCRIPT.format(data=url, output=workspace.output), **options)
 
 
-def assert_no_credentials(directory):
-    for path in (path for path in directory.rglob("*") if path.is_file()):
-        assert not any(key.encode() in path.read_bytes() for key in (ACCESS_KEY, SECRET_KEY)), path
-
-
 def test_outage_stalls_the_job(cluster, workspace, url, proxy):
     job = submit_job(cluster, workspace, url, max_bad_files=3)
     fault = proxy.add_fault("", 503, float("inf"))
@@ -218,7 +212,7 @@ def test_unreadable_object_fails_the_job_by_name(cluster, workspace, url, proxy,
     elif change == "deny":
         proxy.add_fault("GET .*/1.parquet", 403, float("inf"))
     else:
-        connect_to_server().delete(get_key(path))
+        delete_object(path)
     cluster.start_worker(2)
     history = cluster.wait_for_job(job)
     assert history.state == "failed"
@@ -244,7 +238,7 @@ def test_damaged_and_removed_objects_are_skipped_on_request(cluster, workspace, 
     put_object(f"{url}/pages/3.parquet", b"truncated")
     put_object(f"{url}/pages/4.parquet", b"removed")
     job = submit_job(cluster, workspace, url, max_bad_files=2)
-    connect_to_server().delete(f"{get_key(url)}/pages/4.parquet")
+    delete_object(f"{url}/pages/4.parquet")
     cluster.start_worker(2)
     assert sorted(cluster.wait_for_report(job).skipped_files) == [f"{url}/pages/{index}.parquet" for index in (3, 4)]
     assert assert_matches_duckdb(DEDUPLICATION_SCRIPT, workspace.output, {"data": str(workspace.directory)})

@@ -85,7 +85,7 @@ def _concatenate_parquet_files(files: Sequence[OutputFile], context: TaskContext
 
 def _open_file(file: OutputFile, context: TaskContext, stack: ExitStack) -> _OpenFile:
     with translate_read_errors(file.path, (0, file.size_bytes)):
-        stream = stack.enter_context((context.job_directory / file.path).open("rb"))
+        stream = stack.enter_context(context.get_output_path(file.path).open("rb"))
         try:
             footer = read_footer(stream.fileno(), file.size_bytes)
         except ValueError as error:

@@ -1,6 +1,5 @@
 """Compares an output file with the rows that were written to it, or read from it."""
 
-import os
 from collections.abc import Sequence
 from functools import partial
 
@@ -9,15 +8,19 @@ import pyarrow as pa
 
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.row_sizes import compute_row_sizes
+from partita.execution.direct_io import read_range
 from partita.execution.failures import classify_error
 from partita.execution.ledger import check_equal
 from partita.execution.parquet.footer import ParquetFooter
 from partita.execution.parquet.types import can_pyarrow_write
 from partita.execution.pipeline import Pipeline
 from partita.execution.value_check import check_sample, hash_batches, hash_query
+from partita.files.interface import FileReader
+from partita.files.stores import select_store
 from partita.model.errors import IntegrityError, PermanentTaskError, SampleMismatchError
 from partita.model.ledger import RowSetChecksum
 from partita.model.memory import DUCKDB_VECTOR_ROW_COUNT
+from partita.model.paths import is_absolute_path
 from partita.model.plan import Column
 
 
@@ -68,8 +71,9 @@ class StoredRows:
         """path is absolute, or relative to the job directory."""
         check_equal(f"the rows in the footer of {path} are", row_count, self._row_count)
         for start, expected in self._samples:
-            with open(self._pipeline.context.job_directory / path, "rb") as stream:
-                actual = self._hash_stored_rows(path, size_bytes, stream.fileno(), start, expected.row_count)
+            file_path = path if is_absolute_path(path) else str(self._pipeline.context.get_output_path(path))
+            with select_store(file_path).open_file(file_path, None) as reader:
+                actual = self._hash_stored_rows(path, size_bytes, reader, start, expected.row_count)
             check_sample(f"reading a sample of {path} gave", actual, expected)
 
     def _can_read_vector(self, batches: list[pa.RecordBatch]) -> bool:
@@ -77,9 +81,10 @@ class StoredRows:
         return self._pipeline.context.budget.can_hold_vector(sizes.mean(), len(sizes))
 
     def _hash_stored_rows(
-        self, path: str, size_bytes: int, descriptor: int, start: int, row_count: int
+        self, path: str, size_bytes: int, reader: FileReader, start: int, row_count: int
     ) -> RowSetChecksum:
-        virtual_path = self._pipeline.session.file_system.add_file("/", partial(_read_range, descriptor), size_bytes)
+        read_bytes = partial(read_range, reader.fill_pages)
+        virtual_path = self._pipeline.session.file_system.add_file("/", read_bytes, size_bytes)
         values, aliases = (
             ", ".join(f"c{i}" for i in indexes) for indexes in (self._columns, range(self._column_count))
         )
@@ -94,7 +99,3 @@ class StoredRows:
             if isinstance(classify_error(error, self._pipeline.context), PermanentTaskError):  # No input is to blame.
                 raise SampleMismatchError(f"DuckDB cannot read the written file {path}: {error}") from error
             raise
-
-
-def _read_range(descriptor: int, start: int, end: int) -> pa.Buffer:
-    return pa.py_buffer(os.pread(descriptor, end - start, start))

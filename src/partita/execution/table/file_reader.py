@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -15,22 +16,26 @@ import xxhash
 from pyroaring import BitMap64
 
 from partita.execution.arrow.fingerprint import attach_digests, digest_rows, hash_summaries
+from partita.execution.direct_io import PageFiller
 from partita.execution.failures import classify_error
-from partita.execution.parquet.footer import MAGIC, ParquetFooter, read_footer
+from partita.execution.parquet.footer import MAGIC, ParquetFooter, fetch_footer
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.file_check import StoredRows
 from partita.files.parallel import run_parallel
-from partita.files.posix.versions import build_version
+from partita.files.posix.direct_io import fill_pages
+from partita.files.stores import select_store
+from partita.files.streams import open_stream
 from partita.formats.scan_sql import ROW_INDEX_BITS
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import InputFileError, IntegrityError, PermanentTaskError, StorageUnavailableError
+from partita.model.paths import is_object_url
 from partita.model.plan import POSITION_COLUMN, Column
 from partita.model.table import KEY_HASH_COLUMN, ORIGIN_ROW_GROUP_COLUMN, DeletionVector, TableFile
 from partita.model.task import FileSnapshot, FileSplit, RowGroups
 from partita.storage.delta import deletion_vectors
 from partita.storage.delta.file_suffix import parse_file_suffix
 from partita.storage.delta.log import resolve_log_path
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 _BATCH_BYTES = 3 << 20
 _PREFETCHED_ROW_GROUP_COUNT = 16
@@ -44,7 +49,7 @@ _Converter = Callable[[pa.RecordBatch, int], pa.RecordBatch]
 
 class TableFileReader:
     def __init__(self, table_path: str, pipeline: Pipeline) -> None:
-        self._storage = PosixStorage(table_path)
+        self._storage = open_tree(table_path)
         self._pipeline = pipeline
         self._batch_indexes = itertools.count()
 
@@ -68,7 +73,7 @@ class TableFileReader:
     def has_valid_checksum(self, file: TableFile) -> bool:
         """Reads the whole file."""
         checksum, path = xxhash.xxh3_64(), resolve_log_path(self._storage.directory, file.log_path)
-        with self.translate_errors(file), open(path, "rb") as stream:
+        with self.translate_errors(file), open_stream(path) as stream:
             while block := stream.read(_BATCH_BYTES):
                 checksum.update(block)
                 self._pipeline.context.counters.progress_bytes += len(block)
@@ -77,8 +82,8 @@ class TableFileReader:
     def read_snapshot(self, file: TableFile) -> FileSnapshot:
         """Unlike the job's snapshot of the table, it has the file's row groups. Their sizes are estimates."""
         path = resolve_log_path(self._storage.directory, file.log_path)
-        with self.translate_errors(file), open(path, "rb") as stream:
-            version, footer = build_version(os.stat(stream.fileno())), _read_verified_footer(stream.fileno(), file)
+        with self.translate_errors(file), select_store(path).open_file(path, None) as reader:
+            version, footer = reader.version, _read_verified_footer(reader.fill_pages, reader.version.size_bytes, file)
             metadata = footer.parse_metadata()
             if metadata.num_rows != file.row_count:
                 raise ValueError(_MISMATCH)
@@ -140,14 +145,13 @@ class TableFileReader:
     def read_rows(self, file: TableFile, convert: _Converter, column_names: Sequence[str] | None = None) -> Batches:
         counters, row_index = self._pipeline.context.counters, 0
         path = resolve_log_path(self._storage.directory, file.log_path)
-        with self.translate_errors(file), pa.OSFile(path) as stream:
-            if column_names:
-                os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        with self.translate_errors(file), _open_parquet_file(path, file, bool(column_names)) as (stream, footer):
             # The hidden columns of many row groups are requested concurrently. Whole rows are streamed.
             step = _PREFETCHED_ROW_GROUP_COUNT if column_names else 1
-            metadata = pq.read_metadata(pa.BufferReader(MAGIC + _read_verified_footer(stream.fileno(), file).content))
+            metadata = pq.read_metadata(pa.BufferReader(MAGIC + footer.content))
+            is_buffered = step > 1 and not is_object_url(path)  # PyArrow's threads would take turns in a Python stream.
             reader = pq.ParquetFile(
-                stream, metadata=metadata, pre_buffer=step > 1, buffer_size=1 << 20, page_checksum_verification=True
+                stream, metadata=metadata, pre_buffer=is_buffered, buffer_size=1 << 20, page_checksum_verification=True
             )
             if metadata.num_rows != file.row_count:
                 raise ValueError(_MISMATCH)
@@ -198,11 +202,25 @@ def _build_unmatched_rows(schema: pa.Schema, row_count: int) -> Iterator[tuple[p
         yield pa.record_batch(arrays, schema.names), start
 
 
-def _read_verified_footer(descriptor: int, file: TableFile) -> ParquetFooter:
+@contextmanager
+def _open_parquet_file(path: str, file: TableFile, is_sparse: bool) -> Iterator[tuple[Any, ParquetFooter]]:
+    """Yields a stream for PyArrow, and the verified footer."""
+    if is_object_url(path):
+        with select_store(path).open_file(path, None) as reader, open_stream(path, reader.version) as stream:
+            yield stream, _read_verified_footer(reader.fill_pages, reader.version.size_bytes, file)
+        return
+    with pa.OSFile(path) as native_file:
+        if is_sparse:
+            os.posix_fadvise(native_file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        fill = partial(fill_pages, native_file.fileno())
+        yield native_file, _read_verified_footer(fill, os.fstat(native_file.fileno()).st_size, file)
+
+
+def _read_verified_footer(fill: PageFiller, size_bytes: int, file: TableFile) -> ParquetFooter:
     """Raises ValueError if it is damaged. The pages have their own checksums."""
-    if os.fstat(descriptor).st_size != file.size_bytes:
+    if size_bytes != file.size_bytes:
         raise ValueError(_MISMATCH)
-    footer = read_footer(descriptor, file.size_bytes)
+    footer = fetch_footer(fill, size_bytes)
     if footer.compute_hash() != parse_file_suffix(file.log_path).footer_hash:
         raise ValueError("the hash of its footer does not match")
     return footer

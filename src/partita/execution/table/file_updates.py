@@ -170,7 +170,7 @@ def _get_directory(file: TableFile) -> str:
 def _write_vector_file(data: bytes, changes: list[FileChange], key_range: KeyRange, context: TaskContext) -> OutputFile:
     """Each change counts as one row, and the final checksum as the footer."""
     path = context.allocate_file_path(".part", SKIPPED_PREFIX)
-    with DurableFileWriter(context.job_directory / path, context.umask) as file:
+    with DurableFileWriter(context.get_output_path(path), context.umask) as file:
         file.write(data)
         checksum = file.finish()
     context.counters.output_bytes += len(data)

@@ -9,10 +9,10 @@ import functools
 import os
 import re
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import timedelta
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, ParamSpec, TypeVar
 
 from partita.files.interface import VersionMismatchError
 from partita.model.errors import PlanningError
@@ -23,7 +23,10 @@ if TYPE_CHECKING:
     from obstore import ObjectMeta
     from obstore.store import S3Store
 
-LISTING_PAGE_LENGTH = 1000
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+_PAGE_LENGTH = 1000
+_MAX_RETRY_COUNT = 10
 PART_BYTES = 16 << 20
 _CONCURRENT_PART_COUNT = 3
 REPLACEMENT_TEXT = "it was replaced by another object"
@@ -41,6 +44,10 @@ _REFUSALS = {
 }
 """By a pattern of obstore's message."""
 _CAUSE = re.compile(r"(?<=status code: )\d+|(?<=<Code>)\w+|Connection re\w+|TimedOut|dns error|IncompleteBody")
+
+
+class _TruncatedResponseError(OSError):
+    pass
 
 
 class ObjectInfo(NamedTuple):
@@ -70,6 +77,19 @@ class RequestTotals:
 
 request_totals = RequestTotals()
 _client_process_ids: set[int] = set()
+
+
+def _repeat_after_truncation(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
+    """obstore continues the interrupted body of an object, but not that of any other response."""
+
+    @functools.wraps(function)
+    def repeat_call(*arguments: _Parameters.args, **options: _Parameters.kwargs) -> _Result:
+        for _ in range(_MAX_RETRY_COUNT):
+            with suppress(_TruncatedResponseError):
+                return function(*arguments, **options)
+        return function(*arguments, **options)
+
+    return repeat_call
 
 
 def get_endpoint() -> str:
@@ -107,24 +127,24 @@ def read_latest(url: str, offset: int = 0, max_bytes: int | None = None) -> byte
             return b""
 
 
+@_repeat_after_truncation
 def list_children(directory_url: str) -> tuple[dict[str, ObjectInfo], list[str]]:
     """Returns the objects by name, and the names of the common prefixes."""
     with _send_request(directory_url) as (client, key):
         result, prefix = client.list_with_delimiter(key), f"{key}/".lstrip("/")
-    request_totals.add_requests((len(result["objects"]) + len(result["common_prefixes"])) // LISTING_PAGE_LENGTH)
+    request_totals.add_requests((len(result["objects"]) + len(result["common_prefixes"])) // _PAGE_LENGTH)
     items = (item for item in result["objects"] if item["path"].startswith(prefix))  # Not the directory's marker.
     objects = {item["path"][len(prefix) :]: _convert_info(item) for item in items}
     return objects, [path[len(prefix) :] for path in result["common_prefixes"]]
 
 
-def list_descendants(directory_url: str, previous_name: str = "") -> Iterator[dict[str, ObjectInfo]]:
-    """Yields pages of the objects whose relative keys sort after previous_name. An empty object may be a marker."""
+@_repeat_after_truncation
+def list_descendants(directory_url: str, previous_name: str = "") -> dict[str, ObjectInfo]:
+    """Returns one page of the objects whose relative keys sort after previous_name. An empty one may be a marker."""
     with _send_request(directory_url) as (client, key):
         prefix = f"{key}/".lstrip("/")
-        offset = prefix + previous_name if previous_name else None
-        for index, page in enumerate(client.list(key, offset=offset, chunk_size=LISTING_PAGE_LENGTH)):
-            request_totals.add_requests(min(index, 1))
-            yield {item["path"][len(prefix) :]: _convert_info(item) for item in page}
+        pages = client.list(key, offset=prefix + previous_name if previous_name else None, chunk_size=_PAGE_LENGTH)
+        return {item["path"][len(prefix) :]: _convert_info(item) for item in next(pages, ())}
 
 
 def write_object(url: str, content: bytes | Iterator[bytes], *, is_exclusive: bool = False) -> None:
@@ -136,9 +156,17 @@ def write_object(url: str, content: bytes | Iterator[bytes], *, is_exclusive: bo
         if isinstance(content, bytes):
             client.put(key, content, mode="create" if is_exclusive else "overwrite", use_multipart=False)
         else:
-            client.put(key, content, chunk_size=PART_BYTES, max_concurrency=_CONCURRENT_PART_COUNT)
+            client.put(key, _count_parts(content), chunk_size=PART_BYTES, max_concurrency=_CONCURRENT_PART_COUNT)
 
 
+def _count_parts(parts: Iterator[bytes]) -> Iterator[bytes]:
+    request_totals.add_requests()  # The completion of the upload.
+    for part in parts:
+        request_totals.add_requests()
+        yield part
+
+
+@_repeat_after_truncation
 def delete_object(url: str) -> None:
     with _send_request(url) as (client, key):
         client.delete(key)
@@ -176,7 +204,9 @@ def _translate_error(url: str, error: Exception) -> Exception:
         return VersionMismatchError(url, REPLACEMENT_TEXT)
     if isinstance(error, AlreadyExistsError):
         return FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
-    return OSError(errno.EREMOTEIO, f"{os.strerror(errno.EREMOTEIO)}: the object store is unavailable ({cause})", url)
+    error_type = _TruncatedResponseError if "kind: Body" in message else OSError
+    reason = f"{os.strerror(errno.EREMOTEIO)}: the object store is unavailable ({cause})"
+    return error_type(errno.EREMOTEIO, reason, url)
 
 
 @functools.cache
@@ -198,7 +228,7 @@ def _create_client(bucket: str, process_id: int) -> "S3Store":
             bucket,
             client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(seconds=120)},
             # About 6 s of backoff. After that, the scheduler stalls the job and repeats the task.
-            retry_config={"max_retries": 10, "backoff": {"max_backoff": timedelta(seconds=3)}},
+            retry_config={"max_retries": _MAX_RETRY_COUNT, "backoff": {"max_backoff": timedelta(seconds=3)}},
         )
     except Exception as error:
         raise PlanningError(f"the AWS_* variables are incomplete or invalid ({type(error).__name__})") from None

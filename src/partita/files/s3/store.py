@@ -1,6 +1,7 @@
 """The ObjectStore of S3. A directory is a prefix of some key."""
 
 import errno
+import itertools
 import os
 import stat
 import time
@@ -80,7 +81,7 @@ def read_entry(url: str) -> client.ObjectInfo | None:
     is_bucket = url.rstrip("/").count("/") == 2
     if not (is_bucket or url.endswith("/")) and (info := _find_info(url)):
         return info
-    if next(client.list_descendants(url), None) or is_bucket:
+    if client.list_descendants(url) or is_bucket:
         return None
     raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), url)
 
@@ -95,8 +96,11 @@ def _list_infos(directory: str, names: set[str]) -> dict[str, client.ObjectInfo]
     """Lists the range of names, for as long as that saves requests. Any name may be missing from the result."""
     infos, last_name = dict[str, client.ObjectInfo](), max(names)
     with suppress(PermissionError):  # A policy may allow only reads.
-        for index, page in enumerate(client.list_descendants(directory, min(names)[:-1].rstrip("."))):
+        previous_name = min(names)[:-1].rstrip(".")
+        for page_count in itertools.count(1):
+            page = client.list_descendants(directory, previous_name)
             infos |= {f"{directory}/{name}": page[name] for name in names.intersection(page)}
-            if max(page) >= last_name or len(infos) < (index + 1) * _MIN_LISTED_PATH_COUNT:
+            previous_name = max(page, default=last_name)
+            if previous_name >= last_name or len(infos) < page_count * _MIN_LISTED_PATH_COUNT:
                 break
     return {url: info for url, info in infos.items() if info.version.size_bytes}

@@ -12,19 +12,22 @@ from partita.storage.delta.file_suffix import parse_file_suffix
 from partita.storage.delta.snapshot import TableSnapshot
 from partita.storage.interface import read_file_sizes, translate_storage_errors
 from partita.storage.posix import PosixStorage
+from partita.storage.trees import ObjectTree
 
 _MAX_DELETED_ROWS_PER_LIVE_ROW = 0.25
 """Readers decode deleted rows too. A lower limit copies more rows each night (journal/table-ageing.md)."""
 
 
 @translate_storage_errors()
-def find_table_state(storage: PosixStorage, snapshot: TableSnapshot) -> TableState | None:
+def find_table_state(storage: PosixStorage | ObjectTree, snapshot: TableSnapshot) -> TableState | None:
     manifest = log.find_refresh_manifest(storage, snapshot.path, snapshot.version)
     return manifest.table if manifest else None
 
 
 @translate_storage_errors()
-def select_comparable_files(storage: PosixStorage, files: Sequence[TableFile], file_tag: str) -> list[TableFile]:
+def select_comparable_files(
+    storage: PosixStorage | ObjectTree, files: Sequence[TableFile], file_tag: str
+) -> list[TableFile]:
     """Returns the files whose tag starts with file_tag, and that are intact. A refresh replaces the rows of all others.
 
     Another program can restore a version whose deletion vectors a vacuum has removed, or whose rows have the

@@ -42,7 +42,7 @@ from partita.storage.delta.log_check import check_log, list_hidden_files
 from partita.storage.delta.schema import build_fields, check_partition_type
 from partita.storage.delta.snapshot import add_missing_row_counts, read_latest_snapshot
 from partita.storage.interface import translate_storage_errors
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 _FILE_SIZES = (32 << 20, 1 << 30)
 _MIN_FILE_COUNT = 256
@@ -70,7 +70,7 @@ class TablePlanner:
             context.notes.append("Deleted rows are purged, because Polars would ignore deletion vectors at this path")
         self._script = script
         self._context = context
-        self._storage = PosixStorage(script.output_path)
+        self._storage = open_tree(script.output_path)
         self._snapshot = read_latest_snapshot(self._storage, script.output_path)
         self._operation: TableOperation = "create"
         if self._snapshot is not None:

@@ -17,6 +17,7 @@ from partita.model import recursion
 from partita.model.errors import IntegrityError, IterationLimitError
 from partita.model.job import Resumption, TaskManifest, TaskRecord, TaskSplit
 from partita.model.listing import PackedListing, pack_listing
+from partita.model.paths import is_object_url
 from partita.model.plan import FALLBACK_PREFIX, ROUTING_KEY_COUNT, FetchInput, Plan, TableSink
 from partita.model.task import PendingCheck, Remainder
 from partita.scheduler.graph import topology, transitions
@@ -306,7 +307,9 @@ class JobGraph:
 
     def list_needed_paths(self) -> list[str]:
         needed_sets = {task_set for task_set in self.task_sets if task_set.is_needed}
-        return [path for path, task in self.tasks_by_path.items() if task.task_set in needed_sets]
+        paths = (path for path, task in self.tasks_by_path.items() if task.task_set in needed_sets)
+        is_uploaded = is_object_url(self.plan.sink.path)  # The output files are then not in the job directory.
+        return [path for path in paths if not (is_uploaded and path.endswith(".part"))]
 
     def find_needed_file_size(self, path: str) -> int | None:
         for stage in self.retained_stages.values():

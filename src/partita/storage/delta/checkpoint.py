@@ -12,13 +12,17 @@ import sys
 import tempfile
 from pathlib import Path
 
+from partita.files.s3.client import write_object
 from partita.model import thresholds
+from partita.model.errors import PlanningError
+from partita.model.paths import is_object_url
 from partita.storage.delta import log
 from partita.storage.delta.log_check import check_log, matches_replay
 from partita.storage.delta.snapshot import DamagedLogError, read_snapshot
 from partita.storage.interface import FileTree, Storage
 from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.posix import PosixStorage
+from partita.storage.trees import ObjectTree, select_tree
 
 _MAX_ENTRY_COUNT = 10
 _POINTER_NAME = "_last_checkpoint"
@@ -34,9 +38,10 @@ def write_checkpoint_if_due(
     A full refresh may have superseded a damaged entry. Its checkpoint keeps a repair of that entry from adding rows.
     """
     try:
-        if _is_checkpoint_due(storage, table_path, version, 1 if is_full_refresh else _MAX_ENTRY_COUNT):
+        max_entry_count = 1 if is_full_refresh else _MAX_ENTRY_COUNT
+        if _is_checkpoint_due(select_tree(storage, table_path), table_path, version, max_entry_count):
             run_checkpoint_process(storage, table_path, version, umask)
-    except (OSError, subprocess.CalledProcessError) as error:
+    except (OSError, PlanningError, subprocess.CalledProcessError) as error:
         reason = error.stderr if isinstance(error, subprocess.CalledProcessError) else str(error)
         _logger.warning("checkpoint not written", extra={"table_path": table_path, "reason": reason})
 
@@ -58,7 +63,7 @@ def _is_checkpoint_due(storage: FileTree, table_path: str, version: int, max_ent
     return sum(storage.get_info(path).size_bytes for path in paths) > thresholds.MAX_REPLAYED_LOG_BYTES
 
 
-def _write_checkpoint(table: Storage, version: int, umask: int, allows_damaged_entry: bool) -> None:
+def _write_checkpoint(table: Storage | ObjectTree, version: int, umask: int, allows_damaged_entry: bool) -> None:
     """deltalake does not fsync, so it works on a local copy of the log since the previous checkpoint."""
     from deltalake import DeltaTable
 
@@ -80,6 +85,9 @@ def _write_checkpoint(table: Storage, version: int, umask: int, allows_damaged_e
             raise DamagedLogError(f"the checkpoint in the local copy of {snapshot.path} does not match the log")
         for name in (checkpoint_name, _POINTER_NAME):
             path = f"{log.LOG_DIRECTORY}/{name}"
+            if isinstance(table, ObjectTree):
+                write_object(table.resolve_path(path), Path(table_copy, path).read_bytes())
+                continue
             temporary_path = f"{log.LOG_DIRECTORY}/.{table.generate_token()}{TEMPORARY_SUFFIX}"
             table.write_file(temporary_path, Path(table_copy, path).read_bytes())
             table.restrict_mode(temporary_path, umask)
@@ -102,7 +110,8 @@ def _add_page_checksums(path: Path) -> None:
 
 def main() -> None:
     storage_directory, table_path, version, umask, *options = sys.argv[1:]
-    with PosixStorage(storage_directory).open_directory(table_path) as table:
+    root = ObjectTree(table_path) if is_object_url(table_path) else PosixStorage(storage_directory)
+    with root.open_directory(table_path) as table:
         _write_checkpoint(table, int(version), int(umask), _DAMAGED_ENTRY_OPTION in options)
 
 

@@ -61,8 +61,14 @@ def arrange_version(result: JobResult, commit_id: str) -> StagedContent:
 
 
 def name_table_file(file: OutputFile, commit_id: str) -> str:
+    if file.file_changes:
+        return deletion_vectors.format_file_name(_identify_vector_file(file, commit_id))
     kind = "rejected" if file.partition_directory == REJECTED_DIRECTORY else "part"
     return f"{kind}-{format_file_stem(file)}{format_file_suffix(file)}"
+
+
+def _identify_vector_file(file: OutputFile, commit_id: str) -> bytes:
+    return xxhash.xxh3_128_digest(f"{commit_id}/{file.path}".encode())
 
 
 def _check_deleted_rows(table_path: str, table: TableOutput, change: TableChange, max_percent: float) -> None:
@@ -119,7 +125,7 @@ class _VersionBuilder:
         return format_entry(spec, self._commit_id, self._table, removed, added)
 
     def _add_vector_file(self, file: OutputFile) -> str:
-        file_id = xxhash.xxh3_128_digest(f"{self._commit_id}/{file.path}".encode())
+        file_id = _identify_vector_file(file, self._commit_id)
         location = deletion_vectors.encode_location(self._directory, file_id)
         for change in file.file_changes:
             old_file = self._unchanged_files.pop(change.file_index)

@@ -12,6 +12,7 @@ from partita.storage.delta import log
 from partita.storage.delta.snapshot import TableSnapshot, read_latest_snapshot
 from partita.storage.interface import FileTree, list_if_present, translate_storage_errors
 from partita.storage.output_manifest import find_manifest_header, find_output_manifest, parse_writes
+from partita.storage.trees import select_tree
 
 _PREFIX = "partita/"
 
@@ -24,6 +25,7 @@ def format_write_id(spec: JobSpec) -> str:
 @translate_storage_errors()
 def find_applied_write(storage: FileTree, table_path: str, job_id: str) -> AppliedWrite | None:
     """Raises UsageError if the table has files of the job, but no longer shows whether they were committed."""
+    storage = select_tree(storage, table_path)
     # The job may have to finish its commit. If it runs again instead, its planner reports a lost entry.
     if (snapshot := read_latest_snapshot(storage, table_path, includes_files=False, ignored_job_id=job_id)) is None:
         return None

@@ -12,9 +12,10 @@ from partita.storage.delta import log
 from partita.storage.delta.checkpoint import run_checkpoint_process
 from partita.storage.delta.kept_files import find_damaged_files
 from partita.storage.delta.snapshot import identify_vector, read_snapshot
-from partita.storage.interface import Storage
+from partita.storage.interface import FileTree
 from partita.storage.job_store import JobStore
 from partita.storage.staging import JobResult
+from partita.storage.trees import select_tree
 
 _MAX_CHECK_AGE_SECONDS = 300
 
@@ -31,19 +32,19 @@ def prepare_previous_version(store: JobStore, result: JobResult) -> None:
         return
     with (
         suppress(FileNotFoundError, NotADirectoryError, PermissionError),
-        store.storage.open_directory(sink.path) as table,
+        select_tree(store.storage, sink.path).open_directory(sink.path) as table,
     ):
         if _is_planned_version(table, sink):
             (_check_kept_files if is_kept else _prepare_full_refresh)(store, table, sink, result)
 
 
-def _is_planned_version(table: Storage, sink: TableSink) -> bool:
+def _is_planned_version(table: FileTree, sink: TableSink) -> bool:
     version = sink.table.version - 1
     is_latest = log.list_versions(table, "")[-1:] == [version]
     return is_latest and log.read_entry_hash(table, "", version) == sink.table.previous_entry_hash
 
 
-def _check_kept_files(store: JobStore, table: Storage, sink: TableSink, result: JobResult) -> None:
+def _check_kept_files(store: JobStore, table: FileTree, sink: TableSink, result: JobResult) -> None:
     changes = {change.file_index: change for file in result.output_files for change in file.file_changes}
     if (source_index := sink.table.table_source_index) is None:
         previous_files = dict(enumerate(read_snapshot(table, "", sink.table.version - 1).files))
@@ -73,7 +74,7 @@ def _list_confirmed_paths(store: JobStore, sink: TableSink, result: JobResult) -
     return {item.path.removeprefix(prefix) for item in items}
 
 
-def _prepare_full_refresh(store: JobStore, table: Storage, sink: TableSink, result: JobResult) -> None:
+def _prepare_full_refresh(store: JobStore, table: FileTree, sink: TableSink, result: JobResult) -> None:
     """A checkpoint of the previous version keeps readers from replaying a damaged entry that is repaired later.
 
     The repair could add a file that the job does not remove. Other programs' entries have no checksum, so the

@@ -18,7 +18,14 @@ from partita.storage.delta import log
 from partita.storage.delta.commit_mark import has_commit_mark, mark_committed
 from partita.storage.delta.identity import find_applied_write
 from partita.storage.delta.snapshot import read_snapshot
-from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
+from partita.storage.interface import (
+    FileTree,
+    Storage,
+    is_present,
+    list_if_present,
+    read_if_present,
+    translate_storage_errors,
+)
 from partita.storage.job_store import JobStore
 from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.output_path import is_output_present, open_mount, open_output_parent
@@ -26,22 +33,25 @@ from partita.storage.publisher import Outcome, catch_permanent_error, describe_e
 from partita.storage.reserve import ignore_full_storage
 from partita.storage.staged_directory import UNRECORDED_REASON, StagedDirectory
 from partita.storage.staging import get_private_path
+from partita.storage.trees import select_tree
 
 CONFLICT_REASON = "another writer committed it first. Run the job again."
+_REMOVAL_REASON = "the table was removed or replaced while the job ran. Run the job again."
 _TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
 _GUARD_TIME = 4_102_444_800
 """The year 2100, which MooseFS can store. A full vacuum deletes only files that are older than its retention."""
 
 
 @translate_storage_errors()
-def read_table_head(storage: Storage, table_path: str) -> str:
+def read_table_head(storage: FileTree, table_path: str) -> str:
+    storage = select_tree(storage, table_path)
     with suppress(PermissionError):  # The planner reports it.
         if versions := log.list_versions(storage, table_path):
             return f"{versions[-1]}-{log.compute_entry_hash(log.read_entry_start(storage, table_path, versions[-1]))}"
     return ""
 
 
-def check_existing_table(parent: Storage, spec: JobSpec) -> None:
+def check_existing_table(parent: FileTree, spec: JobSpec) -> None:
     """Raise PlanningError unless the job's output path is free, or is a table that the job may change."""
     name = posixpath.basename(spec.output_path)
     if versions := log.list_versions(parent, name):
@@ -65,17 +75,67 @@ def build_version_failure(table_path: str, version: int, reason: str) -> Failure
     return Failure(f"cannot publish version {version} of {table_path}: {reason}", time.time())
 
 
-class TablePublisher:
+class VersionPublisher:
+    """What the publishers for a file system and for an object store have in common."""
+
     def __init__(self, store: JobStore, spec: JobSpec, history: JobHistory) -> None:
         intent = history.intents[-1]
         assert intent.table is not None
         self._store, self._storage, self._spec, self._history = store, store.storage, spec, history
         self._commit_id, self._intent, self._version = intent.commit_id, intent.table, intent.table.change.version
-        self._staged = StagedDirectory(store, intent)
-        self._staged_entry_name = get_private_path(intent.staging_directory, log.STAGED_ENTRY_NAME)
-        self._withdrawn_entry_name = f"{self._staged_entry_name}.withdrawn"
+        self._staging_path = intent.staging_directory
         self._entry_path = log.get_entry_path("", self._version)
         self._directory = log.get_commit_directory(self._version, intent.commit_id)
+
+    def _check_previous_version(self, storage: FileTree, table_path: str) -> None:
+        """Raise PlanningError unless the table still ends with the entry that the job was planned from."""
+        if max(log.list_versions(storage, table_path), default=-1) >= self._version:
+            raise PlanningError(CONFLICT_REASON)
+        if self._version == 0:
+            if _has_other_files(storage, table_path):
+                raise PlanningError("the path now holds files that are not a Delta table")
+            return
+        with suppress(FileNotFoundError):
+            if log.read_entry_hash(storage, table_path, self._version - 1) == self._intent.previous_entry_hash:
+                return
+        raise PlanningError(_REMOVAL_REASON)
+
+    def _has_own_entry(self, table: FileTree) -> bool | None:
+        """Return None if the version has no entry."""
+        with suppress(FileNotFoundError):
+            table.revalidate(self._entry_path)
+            marker = log.read_commit_marker(table, "", self._version)
+            return marker is not None and marker.commit_id == self._commit_id
+        return None
+
+    def _read_checkpointed_status(self, table: FileTree) -> bool | None:
+        """Return whether a checkpoint records this commit, or None if none covers the version."""
+        listing, write_id = log.list_log(table, ""), self._intent.write_id
+        if not write_id or (checkpoint_version := max(listing.checkpoints, default=-1)) < self._version:
+            return None
+        try:
+            snapshot = read_snapshot(table, "", checkpoint_version, includes_files=False)
+        except PlanningError as error:
+            raise OSError(str(error)) from error
+        if snapshot.get_property(_TXN_RETENTION_PROPERTY) and self._version - 1 in listing.versions:
+            return None  # The txn action may have expired, and cleanup starts with the oldest entries.
+        return snapshot.transactions.get(write_id) == self._version
+
+    def _build_unknown_outcome(self) -> UnknownOutcome:
+        return UnknownOutcome(
+            f"version {self._version} of {self._spec.output_path}: the table or the job's staged files were moved, "
+            "removed or copied during the commit. Run the job again, unless the table was moved and its log has a txn "
+            "action with this job's id.",
+            time.time(),
+        )
+
+
+class TablePublisher(VersionPublisher):
+    def __init__(self, store: JobStore, spec: JobSpec, history: JobHistory) -> None:
+        super().__init__(store, spec, history)
+        self._staged = StagedDirectory(store, history.intents[-1])
+        self._staged_entry_name = get_private_path(self._staging_path, log.STAGED_ENTRY_NAME)
+        self._withdrawn_entry_name = f"{self._staged_entry_name}.withdrawn"
         self._is_directory_obsolete = False
 
     def publish(self) -> Outcome:
@@ -126,20 +186,13 @@ class TablePublisher:
             reach_crash_point(CrashPoint.PUBLISH_AFTER_RENAME)
 
     def _check_preconditions(self, storage: Storage, table_path: str) -> None:
-        """Raise PlanningError unless the table still ends with the entry that the job was planned from."""
         check_ticket(self._store, self._history)
-        if max(log.list_versions(storage, table_path), default=-1) >= self._version:
-            raise PlanningError(CONFLICT_REASON)
-        if self._version == 0:
-            if _has_other_files(storage, table_path):
-                raise PlanningError("the path now holds files that are not a Delta table")
-            return
+        self._check_previous_version(storage, table_path)
         with suppress(FileNotFoundError):
-            if log.read_entry_hash(storage, table_path, self._version - 1) == self._intent.previous_entry_hash:
-                if storage.is_writable(posixpath.join(table_path, log.LOG_DIRECTORY)):
-                    return
-                raise PlanningError(f"the driver has no permission for its {log.LOG_DIRECTORY}")
-        raise PlanningError("the table was removed or replaced while the job ran. Run the job again.")
+            if not self._version or storage.is_writable(posixpath.join(table_path, log.LOG_DIRECTORY)):
+                return
+            raise PlanningError(f"the driver has no permission for its {log.LOG_DIRECTORY}")
+        raise PlanningError(_REMOVAL_REASON)
 
     def _has_directory(self) -> bool:
         """Vacuum keeps the directory of every version. 0.5.0 put a file in place of a removed one."""
@@ -195,7 +248,7 @@ class TablePublisher:
         for path in (log.GUARD_NAME, log.GLOB_GUARD_PATH):
             if not (is_present(table, path) and table.get_info(path).size_bytes):
                 with suppress(PermissionError):
-                    table.write_file(temporary_path := _generate_temporary_path(table), log.GUARD_CONTENT)
+                    table.write_file(temporary_path := generate_temporary_path(table), log.GUARD_CONTENT)
                     table.rename(temporary_path, path)
                 new_paths.append(path)
         with suppress(PermissionError, FileNotFoundError):  # Another user created it, or has removed it.
@@ -210,29 +263,13 @@ class TablePublisher:
         """Return whether the version is this commit, or None if the log does not show the version."""
         has_entry = None
         with suppress(PermissionError):
-            with suppress(FileNotFoundError):
-                table.revalidate(self._entry_path)
-                marker = log.read_commit_marker(table, "", self._version)
-                has_entry = marker is not None and marker.commit_id == self._commit_id
+            has_entry = self._has_own_entry(table)
             _refresh_log_listing(table)
             if (is_checkpointed := self._read_checkpointed_status(table)) is not None:
                 if has_entry and not is_checkpointed:  # A late link took a name that log cleanup had freed.
                     remove_entries(table, "", [self._entry_path])
                 return is_checkpointed
         return has_entry
-
-    def _read_checkpointed_status(self, table: Storage) -> bool | None:
-        """Return whether a checkpoint records this commit, or None if none covers the version."""
-        listing, write_id = log.list_log(table, ""), self._intent.write_id
-        if not write_id or (checkpoint_version := max(listing.checkpoints, default=-1)) < self._version:
-            return None
-        try:
-            snapshot = read_snapshot(table, "", checkpoint_version, includes_files=False)
-        except PlanningError as error:
-            raise OSError(str(error)) from error
-        if snapshot.get_property(_TXN_RETENTION_PROPERTY) and self._version - 1 in listing.versions:
-            return None  # The txn action may have expired, and cleanup starts with the oldest entries.
-        return snapshot.transactions.get(write_id) == self._version
 
     def _finish_commit(self, table: Storage) -> None:
         table.sync_directory(log.LOG_DIRECTORY)
@@ -242,27 +279,19 @@ class TablePublisher:
                 table.update_modification_time(self._entry_path)  # The link may have been delayed.
                 table.remove_file(pending_path)
 
-    def _build_unknown_outcome(self) -> UnknownOutcome:
-        return UnknownOutcome(
-            f"version {self._version} of {self._spec.output_path}: the table or the job's staged files were moved, "
-            "removed or copied during the commit. Run the job again, unless the table was moved and its log has a txn "
-            "action with this job's id.",
-            time.time(),
-        )
 
-
-def _has_other_files(storage: Storage, table_path: str) -> bool:
+def _has_other_files(storage: FileTree, table_path: str) -> bool:
     return bool(set(list_if_present(storage, table_path)) - {log.DATA_DIRECTORY, log.LOG_DIRECTORY, log.GUARD_NAME})
 
 
-def _generate_temporary_path(table: Storage) -> str:
+def generate_temporary_path(table: FileTree) -> str:
     return f"{log.LOG_DIRECTORY}/.{table.generate_token()}{TEMPORARY_SUFFIX}"
 
 
 def _refresh_log_listing(table: Storage) -> None:
     """Raise OSError while the mount caches a listing of the log, which may lack a checkpoint."""
     with ignore_full_storage(), suppress(PermissionError, FileNotFoundError):
-        table.create_empty_file(path := _generate_temporary_path(table))
+        table.create_empty_file(path := generate_temporary_path(table))
         is_current = posixpath.basename(path) in table.list_directory(log.LOG_DIRECTORY)
         remove_entries(table, "", [path])
         if not is_current:

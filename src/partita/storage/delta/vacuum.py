@@ -15,6 +15,7 @@ from itertools import chain
 
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.errors import UsageError
+from partita.model.paths import normalize_path
 from partita.model.record import Record
 from partita.model.table import TableFile
 from partita.storage.delta import log
@@ -26,7 +27,7 @@ from partita.storage.delta.log_check import check_log
 from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, read_latest_snapshot, read_snapshot
 from partita.storage.interface import FileTree, is_present, list_if_present, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 
 _DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
 _RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
@@ -55,7 +56,7 @@ def vacuum_table(
 
     The default is the table's delta.deletedFileRetentionDuration, or else 7 days. Less than that property needs force.
     """
-    storage = PosixStorage(resolve_real_path(os.fspath(path)))
+    storage = open_tree(resolve_real_path(os.fspath(path)))
     if (snapshot := read_latest_snapshot(storage, storage.directory, includes_files=False)) is None:
         raise UsageError(f"{path} is not a Delta table: it has no {log.LOG_DIRECTORY}")
     interval = snapshot.get_property(_RETENTION_PROPERTY)
@@ -69,7 +70,7 @@ def vacuum_table(
 
 def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
     """Retain the version that was current at cutoff_time, and all later ones."""
-    table_path = os.path.normpath(table.resolve_path(""))
+    table_path = normalize_path(table.resolve_path(""))
     # Listed first, so that none belongs to a table that later took this path.
     directory_names = list_if_present(table, log.DATA_DIRECTORY)
     versions = log.list_versions(table, "")
@@ -153,7 +154,7 @@ def _find_unreferenced_files(
                 return [path]
         return []
 
-    table_path = os.path.normpath(table.resolve_path(""))
+    table_path = normalize_path(table.resolve_path(""))
     linked_paths = [path for path in needed_paths if not path.startswith(f"{table_path}/")]
     needed_paths = needed_paths.union(map(table.get_real_path, linked_paths))
     return tuple(sorted(chain.from_iterable(table.run_parallel(find_paths, list(names)))))
@@ -180,7 +181,7 @@ def _is_committed_after(table: FileTree, version: int, entry_path: str, cutoff_t
 
 def _find_files_of_other_writers(table: FileTree, first_version: int, entry_paths: list[str]) -> set[str]:
     """Return the files in the table that these entries remove, or that the first checkpoint has tombstones for."""
-    table_path = os.path.normpath(table.resolve_path(""))
+    table_path = normalize_path(table.resolve_path(""))
     paths = set()
     for entry_path in entry_paths:
         with suppress(ValueError):  # No retained version needs a damaged entry here.
@@ -231,7 +232,7 @@ def _list_paths(table_path: str, files: Iterable[TableFile | FileAction]) -> set
             vectors[vector.path_or_inline_dv] = vector
     paths = [log.resolve_log_path(table_path, path) for path in log_paths]
     paths += filter(None, (get_vector_path(table_path, vector) for vector in vectors.values()))
-    return set(map(os.path.normpath, paths))
+    return set(map(normalize_path, paths))
 
 
 def _remove_file(table: FileTree, path: str) -> int | None:

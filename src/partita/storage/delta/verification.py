@@ -17,7 +17,7 @@ from partita.storage.delta.log_check import find_log_damage
 from partita.storage.delta.snapshot import TableSnapshot, add_missing_row_counts
 from partita.storage.interface import translate_storage_errors
 from partita.storage.output_manifest import find_output_manifest
-from partita.storage.posix import PosixStorage
+from partita.storage.trees import open_tree
 from partita.storage.verification import CheckRunner, VerificationReport, open_uncached, verify_file
 
 
@@ -30,7 +30,7 @@ class _ExpectedFile(NamedTuple):
 @translate_storage_errors()
 def verify_table(snapshot: TableSnapshot, run_checks: CheckRunner | None = None) -> VerificationReport:
     """The files of other writers have no checksum, so only their sizes and row counts are checked."""
-    table = PosixStorage(snapshot.path)
+    table = open_tree(snapshot.path)
     has_row_counts = all(file.row_count for file in snapshot.files)
     snapshot = add_missing_row_counts(table, snapshot, is_required=False)
     marker = log.read_commit_marker(table, "", snapshot.version)
@@ -56,7 +56,7 @@ def verify_table(snapshot: TableSnapshot, run_checks: CheckRunner | None = None)
 
 
 def _verify_table_file(table_path: str, expected: _ExpectedFile) -> str | None:
-    table, (file, entry, _) = PosixStorage(table_path), expected
+    table, (file, entry, _) = open_tree(table_path), expected
     path = log.resolve_log_path(table.directory, file.log_path)
     if log.is_own_file(file.log_path) and (
         problem := verify_file("", replace(entry, path=path)) if entry else "in no manifest"
@@ -64,7 +64,7 @@ def _verify_table_file(table_path: str, expected: _ExpectedFile) -> str | None:
         return problem
     try:
         with open_uncached(path) as stream:
-            size_bytes, row_count = os.path.getsize(path), pq.read_metadata(stream).num_rows
+            size_bytes, row_count = stream.seek(0, os.SEEK_END), pq.read_metadata(stream).num_rows
         deleted_rows = read_deleted_rows(table, table.directory, file.deletion_vector)
     except FileNotFoundError as error:
         return f"{error.filename} is missing"
