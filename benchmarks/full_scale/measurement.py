@@ -75,7 +75,12 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int, ni
         state_directory = (directory / STATE_DIRECTORY).rename(cluster.storage.resolve_path(STATE_DIRECTORY))
         stack.callback(state_directory.rename, directory / STATE_DIRECTORY)
         stack.enter_context(cluster)
-        cluster.python_command = [sys.executable, timed_driver.__file__, str(scenario.time_scale)]
+        cluster.python_command = [
+            sys.executable,
+            timed_driver.__file__,
+            str(scenario.time_scale),
+            str(scenario.lookup_seconds),
+        ]
         cluster.start_driver(*_DRIVER_ARGUMENTS).wait_for_log("became the active driver")
         cluster.start_driver(*_DRIVER_ARGUMENTS).wait_for_log("standing by")
         started_at = time.monotonic()

@@ -57,6 +57,10 @@ class Scenario:
     """If set, a fetch task lasts in proportion to its row groups, so that the stage takes this long in real time."""
     time_scale: float = 1.0
     """Divides fetch_stage_seconds, and the durations from which the scheduler splits tasks."""
+    opens_per_second: float | None = None
+    """If set, attempts wait for a metadata server of this rate, and for the next two latencies."""
+    lookup_seconds: float = 0.0
+    fsync_seconds: float = 0.0
     job_timeout_seconds: float = 900.0
     nights: tuple[int, ...] = (1,)
     """Each has a job with the same output path and retained state. It applies the changes of omitted nights too."""
@@ -72,6 +76,16 @@ _ROWS = Scenario(JobSettings(late_materialization="off"), 80_000_000)
 _BUCKETED = Scenario(JobSettings(bucket_output_by=("url_key",)), 80_000_000)
 _TABLE = replace(_KEYS, settings=JobSettings(table=TableOptions()))
 _LARGE_CLUSTER = Scenario(worker_count=1000, slot_count=64)
+_MEASURED_CLUSTER = replace(
+    _TABLE,
+    file_count=3200,
+    file_bytes=55_000_000,
+    row_groups_per_file=3,
+    slot_count=4,
+    nights=(1, 2),
+    new_file_count=64,
+)
+"""That of journal/time-breakdown.md."""
 _PLANS = {"keys": replace(_KEYS, min_busy_share=0.9), "rows": _ROWS, "bucketed": _BUCKETED}
 SCENARIOS = {
     **_PLANS,
@@ -90,6 +104,7 @@ SCENARIOS = {
     "five-jobs": replace(_KEYS, job_count=5),
     "refresh": replace(_TABLE, nights=(1, 2)),
     "night-30": replace(_TABLE, nights=(1, 2, 14, 20, *range(24, 31))),
+    "slow-storage": replace(_MEASURED_CLUSTER, opens_per_second=8000, lookup_seconds=0.004, fsync_seconds=0.5),
     "500-tb": Scenario(file_count=1_000_000, file_bytes=500_000_000),
     "petabyte": replace(
         _LARGE_CLUSTER,

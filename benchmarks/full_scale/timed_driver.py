@@ -34,16 +34,18 @@ async def _run_with_monitor(coroutine) -> None:
     monitor.cancel()
 
 
-def _configure_scheduler(time_scale: float) -> None:
+def _configure_scheduler(time_scale: float, lookup_seconds: float) -> None:
     """Storage counts as remote, so that jobs share their reads."""
     build_config, max_seconds = config.build_config, config.SchedulerConfig().max_task_seconds / time_scale
-    config.build_config = lambda seconds, _: replace(build_config(seconds, True), max_task_seconds=max_seconds)
+    config.build_config = lambda seconds, _: replace(
+        build_config(lookup_seconds or seconds, True), max_task_seconds=max_seconds
+    )
     resizing._MIN_OBSERVATION_SECONDS /= time_scale
 
 
 if __name__ == "__main__":
-    _, time_scale, _, *sys.argv = sys.argv
-    _configure_scheduler(float(time_scale))
+    _, time_scale, lookup_seconds, _, *sys.argv = sys.argv
+    _configure_scheduler(float(time_scale), float(lookup_seconds))
     with mock.patch(
         "asyncio.Runner.run", lambda self, main, run=asyncio.Runner.run: run(self, _run_with_monitor(main))
     ):

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from benchmarks.full_scale.amplification import ReadSampler
 from benchmarks.full_scale.attempt_log import LOST_WORKER, AttemptLog, LoggedAttempt
+from benchmarks.full_scale.metadata_server import MetadataServer
 from benchmarks.full_scale.results import ResultModel, write_sparse_file
 from benchmarks.full_scale.scenarios import Scenario
 from partita.control.messages import AttemptReport, PrefetchOrder
@@ -50,6 +51,9 @@ class _RunningAttempt:
     started_at: float
     seconds: float = math.inf
     timer: asyncio.TimerHandle | None = None
+    wait_seconds: float = 0.0
+    commit_seconds: float = 0.0
+    """These two are parts of seconds."""
     has_released_slot: bool = False
     commit_prefix: Callable[[], None] | None = None
 
@@ -62,6 +66,7 @@ class _Process(NamedTuple):
     log: AttemptLog
     calls: CallQueue
     """Results are built and committed in time slices, so that hundreds of workers keep their heartbeats."""
+    server: MetadataServer | None
 
 
 class SyntheticPool(ExecutorPool):
@@ -72,7 +77,7 @@ class SyntheticPool(ExecutorPool):
         self.resource_units = ResourceUnits({})
         self._subtask_logs: dict[str, list[LoggedAttempt]] = {}
         """By the id of the group. They count as winners only if it commits."""
-        self._model, self._sampler, self._log, self._calls = process
+        self._model, self._sampler, self._log, self._calls, self._server = process
         self._report_attempt = report
         self._running: dict[str, _RunningAttempt] = {}
 
@@ -118,7 +123,7 @@ class SyntheticPool(ExecutorPool):
             self._report_attempt(AttemptReport(running.attempt, failure=AttemptFailure("aborted", reason)))
 
     def _build_result(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
-        if (running := self._running.get(assignment.attempt.attempt_id)) is None:
+        if assignment.attempt.attempt_id not in self._running:
             return
         attempt = assignment.attempt
         if os.access(_get_record_path(f"{storage_directory}/{layout.get_job_directory(attempt.job_id)}", attempt), 0):
@@ -127,7 +132,17 @@ class SyntheticPool(ExecutorPool):
             return
         self._sampler.record_reads(assignment)
         result = self._model.build_result(assignment)
+        start_work = partial(self._start_work, storage_directory, worker_id, assignment, result)
+        self._server.open_files(assignment, result, start_work) if self._server else start_work()
+
+    def _start_work(self, storage_directory: str, worker_id: str, assignment: Assignment, result: TaskResult) -> None:
+        if (running := self._running.get(assignment.attempt.attempt_id)) is None:
+            return
         running.seconds = self._model.compute_duration(assignment.task, result) * random.uniform(0.7, 1.3)
+        if self._server:
+            fsync_seconds, running.commit_seconds = self._server.draw_fsync_seconds(assignment, result)
+            running.wait_seconds = time.time() - running.started_at + fsync_seconds
+            running.seconds += running.wait_seconds + running.commit_seconds
         running.commit_prefix = partial(self._cut_attempt, storage_directory, worker_id, assignment, running)
         self._schedule_commit(storage_directory, worker_id, assignment, result)
 
@@ -153,7 +168,9 @@ class SyntheticPool(ExecutorPool):
     ) -> None:
         attempt, running = assignment.attempt, self._running[assignment.attempt.attempt_id]
         if not isinstance(assignment.task, GroupCommit):
-            metrics = replace(result.metrics, wall_seconds=running.seconds, cpu_seconds=running.seconds)
+            seconds, file_count = max(running.seconds - running.commit_seconds, 0), len(result.files)
+            cpu_seconds = max(seconds - running.wait_seconds, 0)
+            metrics = replace(result.metrics, wall_seconds=seconds, cpu_seconds=cpu_seconds, files_created=file_count)
             result = replace(result, metrics=metrics)
         times = running.started_at, running.started_at + running.seconds
         manifest = TaskManifest(
@@ -256,7 +273,8 @@ def run_workers(
     worker_indexes: range,
 ) -> None:
     gc.disable()  # A full collection would pause all workers of this process at once.
-    process = _Process(model, sampler, AttemptLog(log_directory), CallQueue())
+    server = MetadataServer(scenario, len(worker_indexes)) if scenario.opens_per_second else None
+    process = _Process(model, sampler, AttemptLog(log_directory), CallQueue(), server)
 
     def create_supervisor(index: int) -> supervisor.Supervisor:
         with mock.patch.multiple(

@@ -15,9 +15,10 @@ from partita.scheduler.graph.checks import check_coverage
 from partita.scheduler.graph.indexes import RangeIndex
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.sizing.merging import MergePlanner, Reader
-from partita.scheduler.sizing.pricing import Capacity, compute_open_cost_bytes, measure_wait_seconds_per_byte
+from partita.scheduler.sizing.pricing import Capacity, compute_open_cost_bytes
 from partita.scheduler.sizing.profile import build_range_profile, get_bucket_boundaries
 from partita.scheduler.sizing.sizing import choose_task_sizes, limit_producer_count, limit_reader_count
+from partita.scheduler.storage_measurement import measure_wait_seconds_per_byte
 
 CONFIG = SchedulerConfig()
 TASK_MEMORY_BYTES = 3360 * MEBIBYTE
@@ -148,7 +149,7 @@ def test_price_of_an_open_follows_the_slots_and_the_measured_storage():
     assert compute_open_cost_bytes(fast, 1 / 3, CONFIG) == pytest.approx(68 * MEBIBYTE, rel=0.01)
     # 12,800 tasks share 24 GB/s.
     scan = TaskMetrics(input_bytes=6 * 10**8, shuffle_write_bytes=4 * 10**8, wall_seconds=560, cpu_seconds=27)
-    slow = fast._replace(wait_seconds_per_byte=measure_wait_seconds_per_byte([scan, TaskMetrics()]))
+    slow = fast._replace(wait_seconds_per_byte=measure_wait_seconds_per_byte([scan, TaskMetrics()], 1.0))
     assert compute_open_cost_bytes(slow, 1 / 3, CONFIG) == pytest.approx(5.3 * MEBIBYTE, rel=0.01)
     depths, open_counts, _ = zip(*(count_opens(32_768, 8192, 11e12, item) for item in (slow, fast)), strict=True)
     assert depths == (1, 2)

@@ -9,7 +9,7 @@ from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster
 
 
-def run_fetch_job(directory, is_storage_remote=True, position_bytes=1 << 20):
+def run_fetch_job(directory, is_storage_remote=True, position_bytes=1 << 20, late_slot_count=0):
     plan = plans.build_fetch_plan()
     cluster = FakeCluster(directory, replace(TEST_CONFIG, is_storage_remote=is_storage_remote))
     for worker_id, slot_count in (("a", 1), ("b", 3), ("c", 2)):
@@ -17,6 +17,9 @@ def run_fetch_job(directory, is_storage_remote=True, position_bytes=1 << 20):
     cluster.submit_job(
         replace(plan, exchanges=(replace(plan.exchanges[0], estimated_bytes=position_bytes),)), file_count=37
     )
+    if late_slot_count:
+        cluster.run_until(lambda: any(isinstance(item, PrefetchInput) for item in cluster.commands))
+        cluster.add_worker("late", late_slot_count)
     cluster.run_to_commit()
     return cluster.commands
 
@@ -31,6 +34,14 @@ def test_each_slot_runs_the_fetch_task_whose_input_it_was_asked_to_copy(tmp_path
     assert {tuple(item.assignment.task.file_splits["rows"]): item.worker_id for item in starts[:6]} == hints
     assert [item.assignment.cache_mode for item in starts] == ["read"] * 6 + ["bypass"] * (len(starts) - 6)
     assert [item for item in starts if item.assignment.is_prefetched] == starts[:6]
+
+
+def test_prefetched_bytes_count_as_input_if_the_tasks_differ_from_the_predicted_ones(tmp_path):
+    commands = run_fetch_job(tmp_path, late_slot_count=5)
+    starts = [item.assignment for item in commands if isinstance(item, StartAttempt)]
+    cached_starts = [item for item in starts if item.cache_mode == "read"]
+    assert cached_starts and all(item.is_prefetched for item in cached_starts)
+    assert not starts[-1].is_prefetched
 
 
 @pytest.mark.parametrize("options", [{"is_storage_remote": False}, {"position_bytes": 100}])

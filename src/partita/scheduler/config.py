@@ -14,6 +14,7 @@ class SchedulerConfig(Record, frozen=True):
     """Task sizes are in decoded bytes of the columns that a task reads."""
 
     is_storage_remote: bool = False
+    lookup_seconds: float = 0.0
     heartbeat_timeout_seconds: float = 10.0
     unresponsive_seconds: float = 2.5
     """A worker that is silent for this long gets no new task, and its attempts are duplicated."""
@@ -75,7 +76,7 @@ class SchedulerConfig(Record, frozen=True):
     open_cost_bytes: int = MEBIBYTE // 2
     """What one open and its first reads cost the task itself. sizing/pricing.py adds the wait of all other slots."""
     opens_per_second: int = 12_000
-    """What one metadata server sustains (journal/exchange-pricing.md)."""
+    """What one metadata server sustains at most. storage_measurement.py lowers it for each job."""
     key_bytes_per_second: int = 64 * MEBIBYTE
     """What one task deduplicates or joins."""
     task_cost_open_count: int = 16
@@ -106,9 +107,8 @@ class SchedulerConfig(Record, frozen=True):
 def build_config(lookup_seconds: float, is_storage_remote: bool) -> SchedulerConfig:
     """On storage with high latency, a stage's last tasks grow until they compute for as long as they wait."""
     tail_task_bytes = round(lookup_seconds * _TASK_COST_LOOKUP_COUNT * _DECODED_BYTES_PER_SECOND)
-    return SchedulerConfig(
-        is_storage_remote=is_storage_remote, tail_task_bytes=max(tail_task_bytes, SchedulerConfig().tail_task_bytes)
-    )
+    tail_task_bytes = max(tail_task_bytes, SchedulerConfig().tail_task_bytes)
+    return SchedulerConfig(is_storage_remote, lookup_seconds, tail_task_bytes=tail_task_bytes)
 
 
 def compute_backoff_seconds(failure_count: int, config: SchedulerConfig) -> float:

@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from partita.model.job import JobSpec, TaskSplit
-from partita.model.plan import ScanInput
+from partita.model.plan import FetchInput
 from partita.scheduler.commands import CommitLayout, CommitSplit
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch_rate import fit_to_dispatch_rate
@@ -21,11 +21,12 @@ from partita.scheduler.graph.topology import PreparedLayout, prepare_layout
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from partita.scheduler.sizing.fixed_tasks import apply_nominal_capacity
-from partita.scheduler.sizing.pricing import measure_wait_seconds_per_byte
 from partita.scheduler.sizing.stage_planner import StagePlanner
-from partita.storage.state.selection import SelectedRun
+from partita.scheduler.storage_measurement import apply_measured_storage
+from partita.storage.state.selection import RunSelection, SelectedRun
 
 _AWAITED_MERGE_OPEN_FACTOR = 20
+_MAX_SHORT_FETCH_SLOT_BYTES = 512 << 20
 
 
 class TaskPlanner:
@@ -55,15 +56,19 @@ class TaskPlanner:
                     self._plan_compaction(task_set)
                 elif capacity := pool.get_group(task_set).get_capacity() or pool.get_capacity():
                     self.slot_count = capacity.slot_count
-                    capacity = capacity._replace(wait_seconds_per_byte=self._measure_storage_wait())
                     planner = StagePlanner(self._graph.plan, self._spec.settings, capacity, self._context.config)
                     if task_set.is_fixed:
                         planner = apply_nominal_capacity(planner, task_set.get_resolved())
                     elif not task_set.requirements.versions:  # The bytes do not tell how long a function takes.
                         total_bytes = sum(item.total_bytes for item in task_set.get_resolved().profiles.values())
                         planner = self._fit_to_cluster(planner, total_bytes)
-                    plan_stage = partial(_plan_round, planner, task_set.get_resolved(), task_set.planned_end)
-                    self._requests.compute(plan_stage, partial(self._commit_layout, task_set))
+                    planner = planner if task_set.is_fixed else apply_measured_storage(planner, self._graph)
+                    stage = self._graph.find_retained_stage(task_set)
+                    selection = stage.selection if stage else None
+                    arguments = planner, task_set.get_resolved(), task_set.planned_end, selection
+                    self._requests.compute(
+                        partial(self._plan_round, *arguments), partial(self._commit_layout, task_set)
+                    )
                 else:
                     return
                 task_set.is_being_planned = True
@@ -89,14 +94,6 @@ class TaskPlanner:
         planner = dataclasses.replace(planner, capacity=planner.capacity._replace(slot_count=slot_count))
         return fit_to_dispatch_rate(planner, total_bytes, job_count, own_count / job_count)
 
-    def _measure_storage_wait(self) -> float:
-        """A Python function may wait for other services than storage."""
-        return measure_wait_seconds_per_byte(
-            task_set.statistics.metrics
-            for task_set, stage in zip(self._graph.stage_sets, self._graph.plan.stages, strict=True)
-            if not stage.function_names and [type(item) for item in stage.inputs] == [ScanInput]
-        )
-
     def _plan_compaction(self, task_set: TaskSet) -> None:
         arguments = task_set.get_resolved().sink_files, self._graph.plan.sink, self._context.config
         self._requests.compute(
@@ -104,12 +101,21 @@ class TaskPlanner:
         )
 
     def _commit_layout(self, task_set: TaskSet, layout: StageLayout) -> None:
-        if stage := self._graph.find_retained_stage(task_set):
-            assert stage.selection is not None
-            compacted_runs = [run for run in stage.selection.runs if run.is_compacted]
-            layout = replace(layout, run_merge=self._choose_run_merge(len(layout.tasks), compacted_runs))
         command = CommitLayout(self._spec.job_id, task_set.name, task_set.next_layout_name, layout)
         self._requests.issue(command, self._context.now)
+
+    def _plan_round(
+        self, planner: StagePlanner, stage_set: ResolvedSet, start: int, selection: RunSelection | None
+    ) -> StageLayout:
+        """A computation. selection is that of a retained stage."""
+        layout = restrict_to_round(planner.plan_stage(stage_set), stage_set, start, planner.plan)
+        if selection is None:
+            return layout
+        run_merge = self._choose_run_merge(len(layout.tasks), [run for run in selection.runs if run.is_compacted])
+        if run_merge == "before_consumers" and not planner.should_await_run(stage_set, len(layout.tasks)):
+            run_merge = "beside_consumers"
+        defers_run = run_merge == "beside_consumers" and not selection.runs and self._can_defer_run(layout)
+        return replace(layout, run_merge=run_merge, defers_run=defers_run)
 
     def _choose_run_merge(self, file_count: int, compacted_runs: list[SelectedRun]) -> RunMerge:
         """Consumers wait for the merge only if they would otherwise need a merge level of their own."""
@@ -122,11 +128,24 @@ class TaskPlanner:
         compacted_file_count = sum(len(run.exchange_files) for run in compacted_runs)
         return "twice_before_consumers" if compacted_file_count > file_count else "before_consumers"
 
+    def _can_defer_run(self, layout: StageLayout) -> bool:
+        """Whether opens and not slots limit the key stages, and the tail of a full fetch can hide the merge.
+
+        Other jobs may wait for the run, so there must be none yet, and the fetch must be short.
+        """
+        context, plan = self._context, self._graph.plan
+        match plan.stages[-1].inputs:
+            case [FetchInput(is_sparse=False) as fetch] if not (plan.stages[-1].function_names or self._graph.loops):
+                return (
+                    context.config.is_storage_remote
+                    and sum(spec.group.slot_count if spec.group else 1 for spec in layout.tasks) < self.slot_count
+                    and plan.sources[fetch.source_index].estimated_bytes
+                    <= self.slot_count * _MAX_SHORT_FETCH_SLOT_BYTES
+                    and len(context.cluster_job_sizes | context.job_sizes) == 1
+                )
+        return False
+
     def _apply_layout(self, layout: PreparedLayout) -> None:
         layout.tasks.task_set.is_being_planned = False
         self._graph.apply_layout(layout)
         self._handle_new_tasks()
-
-
-def _plan_round(planner: StagePlanner, stage_set: ResolvedSet, start: int) -> StageLayout:
-    return restrict_to_round(planner.plan_stage(stage_set), stage_set, start, planner.plan)

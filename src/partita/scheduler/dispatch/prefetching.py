@@ -1,9 +1,11 @@
 """Keeps storage busy during the key stages: idle slots read the input of the first fetch tasks into the read cache."""
 
+import bisect
 import math
 from collections import deque
 from collections.abc import Sequence
 from functools import partial
+from operator import attrgetter
 
 import numpy as np
 
@@ -35,7 +37,11 @@ class Prefetcher:
 
     def is_prefetched(self, task: TaskState) -> bool:
         scan = self._sharing.scans.get(task.task_set)
-        return scan is not None and (scan.is_sparse or task.planned_range in scan.prefetched_ranges)
+        if scan is None or scan.is_sparse:
+            return scan is not None
+        # The ranges were predicted before the stage was planned, so a task may overlap any part of one.
+        index = bisect.bisect_left(scan.prefetched_ranges, task.spec.key_range.end, key=attrgetter("start"))
+        return index > 0 and scan.prefetched_ranges[index - 1].overlaps(task.spec.key_range)
 
     def send_hints(self, runs: Sequence[JobRun]) -> None:
         """Only if all jobs will read these bytes and none has begun to: any other job would keep storage busy."""
@@ -51,7 +57,7 @@ class Prefetcher:
             job_id, scan, key_range, worker = self._unsent_hints.popleft()
             if scan in self._sharing.runs and not scan.task_set.is_planned:
                 self._sharing.record_read(scan, key_range, worker, PREFETCH_MEMORY_SHARE * worker.task_memory_bytes)
-                scan.prefetched_ranges.add(key_range)
+                scan.prefetched_ranges.append(key_range)
                 splits = scan.files.index.select_row_groups(key_range)
                 self._context.outbox.append(PrefetchInput(worker.worker_id, job_id, splits))
 

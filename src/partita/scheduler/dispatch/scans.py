@@ -122,7 +122,8 @@ class Scan:
         self.seconds_per_byte = math.inf
         """Slot time per stored byte of the source."""
         self.is_prefetched = False
-        self.prefetched_ranges: set[KeyRange] = set()
+        self.prefetched_ranges: list[KeyRange] = []
+        """Disjoint and sorted."""
         self.waiting_since: float | None = None
         """Since then, only busy workers have held the input of the queued tasks."""
         self._pool = pool

@@ -154,7 +154,7 @@ class JobGraph:
             self.add_tasks(batch)
         stage_set.buckets = layout.buckets
         if (stage := self.find_retained_stage(stage_set)) and layout.run_merge != "none":
-            self._add_sets(topology.insert_run_sets(stage, self.plan, layout.run_merge))
+            self._add_sets(topology.insert_run_sets(stage, self.plan, layout.run_merge, layout.defers_run))
         self._changed_sets += (task_set for task_set in self.task_sets if stage_set in task_set.awaited_sets)
         self.add_tasks(layout.tasks)
 
@@ -345,7 +345,7 @@ class JobGraph:
             self._restore_deleted_inputs(task_set)
         if task_set.computation is not None or task_set.is_complete or task_set in self._check_times:
             return
-        if not all(awaited_set.tasks for awaited_set in task_set.awaited_sets):
+        if not all(item.tasks and (item.has_current_inputs or task_set.tasks) for item in task_set.awaited_sets):
             return
         if not task_set.has_current_inputs:
             if all(upstream_set.is_complete for upstream_set in task_set.list_upstream_sets()):
@@ -438,6 +438,7 @@ class JobGraph:
         if _can_add_to_output(task_set, self.plan):
             task_set.position_files[resolved.lineage] = resolved.inputs[0].exchange_index
         self._mark_ready(task_set)
+        self._changed_sets += (item for item in self.task_sets if task_set in item.awaited_sets)
         if not task_set.is_planned:
             self.unplanned_sets.append(task_set)
 

@@ -230,7 +230,7 @@ class TaskSet:
     """The inputs of the compaction set: the stages that write output files."""
     consumer_sets: list[TaskSet] = field(default_factory=list)
     awaited_sets: list[TaskSet] = field(default_factory=list)
-    """The set starts only once these have tasks, so that it does not take their slots."""
+    """The set starts only once the tasks of these can, so that it does not take their slots or opens."""
     check_set: TaskSet | None = None
     """Exists once a result of the stage has had pending checks. It is no consumer, because it reads no file of it."""
     pending_checks: tuple[PendingCheck, ...] = ()

@@ -25,6 +25,7 @@ class PreparedLayout(NamedTuple):
     """Each with the index of the stage's input."""
     buckets: BucketSummary | None
     run_merge: RunMerge
+    defers_run: bool
 
 
 @dataclass(eq=False)
@@ -163,7 +164,8 @@ def prepare_layout(stage_set: TaskSet, layout: StageLayout) -> PreparedLayout:
         )
         file_sets[index] = [merge_set]
         merge_levels.append((index, TaskBatch(merge_set, level.tasks)))
-    return PreparedLayout(TaskBatch(stage_set, layout.tasks), merge_levels, layout.buckets, layout.run_merge)
+    batch = TaskBatch(stage_set, layout.tasks)
+    return PreparedLayout(batch, merge_levels, layout.buckets, layout.run_merge, layout.defers_run)
 
 
 def insert_merge_set(merge_set: TaskSet, stage_set: TaskSet, input_index: int) -> None:
@@ -198,7 +200,7 @@ def insert_retained_sets(stage: RetainedStage, selection: RunSelection) -> list[
     return retained_sets
 
 
-def insert_run_sets(stage: RetainedStage, plan: Plan, run_merge: RunMerge) -> list[TaskSet]:
+def insert_run_sets(stage: RetainedStage, plan: Plan, run_merge: RunMerge, defers_run: bool) -> list[TaskSet]:
     """Their tasks are planned like those of a stage, once the sizes of their input files are known."""
     scan_set, producers = stage.scan_set, [stage.scan_set, *stage.compacted_sets]
     exchange_index = plan.stages[scan_set.plan_index].output_exchange_index
@@ -224,13 +226,15 @@ def insert_run_sets(stage: RetainedStage, plan: Plan, run_merge: RunMerge) -> li
         scan_set.consumer_sets = producers[:1]
     run_set = stage.final_set = add_merge_set("run", "a retained run", (4,), producers)
     scan_set.writes_run, run_set.writes_run = False, True
+    consumers = scan_set.consumer_sets
     if run_merge != "beside_consumers":
         _replace_producers(producers, [run_set])
+        consumers = []
     else:
-        run_set.awaited_sets = scan_set.consumer_sets
-        run_set.order = (1, max(item.order[1] for item in scan_set.consumer_sets), 5, scan_set.plan_index, 1)
+        run_set.awaited_sets = _list_sink_sets(scan_set) if defers_run else consumers
+        run_set.order = (1, max(item.order[1] for item in run_set.awaited_sets), 5, scan_set.plan_index, 1)
     for producer in producers:
-        producer.consumer_sets = [*run_set.awaited_sets, run_set]
+        producer.consumer_sets = [*consumers, run_set]
     return stage.merge_sets
 
 
@@ -244,6 +248,13 @@ def discard_consumed_runs(task_set: TaskSet, stages: Mapping[int, RetainedStage]
             stage, has_runs = stages[upstream_set.plan_index], True
             stage.lost_paths.update(stage.file_sizes)
     return has_runs
+
+
+def _list_sink_sets(task_set: TaskSet) -> list[TaskSet]:
+    """The job must have no recursion, whose first consumers would lead back to task_set."""
+    while not task_set.sink_sets:
+        task_set = task_set.consumer_sets[0]
+    return task_set.sink_sets
 
 
 def _replace_producers(old_sets: list[TaskSet], new_sets: list[TaskSet]) -> None:

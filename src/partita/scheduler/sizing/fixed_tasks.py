@@ -23,5 +23,5 @@ def apply_nominal_capacity(planner: StagePlanner, stage_set: ResolvedSet) -> Sta
         planner,
         settings=planner.settings.remove_tuning(),
         capacity=Capacity(slot_count, NOMINAL_TASK_MEMORY_BYTES),
-        config=msgspec.structs.replace(planner.config, tail_task_bytes=tail_task_bytes),
+        config=msgspec.structs.replace(planner.config, tail_task_bytes=tail_task_bytes, is_storage_remote=False),
     )

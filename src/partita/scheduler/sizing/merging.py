@@ -33,6 +33,8 @@ _MIN_BUSY_SHARE = 0.75
 """A level's shape is rounded up, and should still fit the slots in one wave."""
 _MERGE_GROUP_COST_FACTOR = 1.25
 """For the copy to local disk, and for the slots that wait for its end."""
+_OWN_OPEN_COST_SHARE = 0.5
+"""Of open_cost_bytes. A task with 32 threads needs 4 ms for each file (journal/exchange-pricing.md)."""
 _FILE_COST_SHARE = 1 / 8
 """Creating and deleting a file, relative to a task with one file and a manifest."""
 
@@ -85,6 +87,19 @@ class MergePlanner:
         return compute_open_cost_bytes(self.capacity, self.stored_bytes / max(self.total_bytes, 1), self.config)
 
     @cached_property
+    def stage_cost(self) -> float:
+        """The latency of one more serial stage."""
+        return self.config.min_merge_open_count * self.capacity.stage_latency_factor
+
+    @cached_property
+    def _min_file_weight(self) -> float:
+        """However few tasks read a file, they wait as long for its open as the server needs for this many."""
+        share = (
+            self.config.is_storage_remote * _OWN_OPEN_COST_SHARE * self.config.open_cost_bytes / self._open_cost_bytes
+        )
+        return share * self.capacity.slot_count
+
+    @cached_property
     def _busy_slot_count(self) -> int:
         slot_count = self.capacity.slot_count * _MIN_BUSY_SHARE
         return max(int(min(slot_count, self.total_bytes / self.config.min_task_bytes)), 1)
@@ -98,15 +113,18 @@ class MergePlanner:
         """A scan reads and writes these bytes too. Its groups then pass them once more, through local disk."""
         config, file_count, slot_count, busy_count = self.config, 1, task_count, self._busy_slot_count
         cost = 2 * self.total_bytes / self._open_cost_bytes
+        if is_scan:
+            busy_count = self.capacity.slot_count
         if is_grouped:
-            slot_count, busy_count = task_count * self.capacity.group_slot_count, round(busy_count / _MIN_BUSY_SHARE)
+            slot_count, busy_count = task_count * self.capacity.group_slot_count, self.capacity.slot_count
             file_count = self.capacity.group_slot_count
             file_count *= grouping.count_subtask_waves(self.total_bytes / slot_count, config)
             cost *= 2 if is_scan else _MERGE_GROUP_COST_FACTOR
         cost *= max(busy_count / slot_count, 1)
-        cost += is_grouped * config.min_merge_open_count  # A group's two phases add the latency of a level.
+        cost += is_grouped * self.stage_cost  # A group's two phases add the latency of a level.
         cost += task_count * config.task_cost_open_count * (1 + (file_count - 1) * _FILE_COST_SHARE)
-        weight = task_count + self._price_blocks(self.total_bytes, task_count * (file_count - 1))
+        weight = max(task_count, self._min_file_weight * task_count / slot_count)
+        weight += self._price_blocks(self.total_bytes, task_count * (file_count - 1))
         return Step(task_count, is_grouped, file_count, cost, weight)
 
     def plan_levels(self, files: RangeIndex, profile: SizeProfile, readers: Sequence[Reader]) -> list[list[TaskSpec]]:
@@ -130,14 +148,17 @@ class MergePlanner:
     def choose_levels(self, file_count: int, reader_count: int, max_range_count: int) -> Levels:
         """Return the cheapest sequence of up to _MAX_DEPTH levels. Each reader overlaps file_count files."""
         config, total_bytes, busy_count = self.config, self.total_bytes, self._busy_slot_count
-        reader_weight = reader_count + self._price_blocks(total_bytes + self.other_input_bytes)
+        reader_weight = max(reader_count, self._min_file_weight)
+        reader_weight += self._price_blocks(total_bytes + self.other_input_bytes)
         max_bytes = grow_task_limit(config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
         few_count = min(busy_count, max(min(reader_count, file_count), _FEW_MERGE_TASK_COUNT))
-        steps = [self.price_step(max(math.ceil(total_bytes / max_bytes), count)) for count in {few_count, busy_count}]
+        counts = {few_count, busy_count, *((few_count // 3, few_count // 9) if config.is_storage_remote else ())}
+        min_count = max(math.ceil(total_bytes / max_bytes), 1)
+        steps = [self.price_step(count) for count in {max(min_count, count) for count in counts}]
         candidates = [Levels(file_count * reader_weight, ())]
         for step, depth in itertools.product(steps + self.group_steps, range(1, _MAX_DEPTH + 1)):
             shapes = []
-            cost = depth * (config.min_merge_open_count + step.cost)
+            cost = depth * (self.stage_cost + step.cost)
             range_count, part_count = 1, file_count
             max_fan_in = config.max_merge_fan_in * (self.capacity.group_slot_count if step.is_grouped else 1)
             for remaining_depth in range(depth, 0, -1):
@@ -159,26 +180,34 @@ class MergePlanner:
 
     def choose_run_step(self, file_count: int) -> tuple[float, Step]:
         """Return the cheapest merge into disjoint key ranges, with its cost and that of the levels before it."""
-        steps = [*map(self.price_step, self._list_reader_counts()), *self.group_steps]
+        steps = [*map(self.price_step, self._list_reader_counts(self.total_bytes)), *self.group_steps]
         return min((step.cost + self.choose_levels(file_count, *[step.task_count] * 2).cost, step) for step in steps)
 
     def estimate_read_cost(self, file_count: int) -> float:
-        """For a stage that is not planned yet."""
+        """For a stage that is not planned yet. It reads its inputs once, and writes little."""
+        total_bytes, slot_count = self.total_bytes + self.other_input_bytes, self.capacity.slot_count
         return min(
-            self.price_step(count).cost + self.choose_levels(file_count, count, count).cost
-            for count in self._list_reader_counts()
+            total_bytes / self._open_cost_bytes * max(slot_count / count, 1)
+            + count * self.config.task_cost_open_count
+            + self.choose_levels(file_count, count, count).cost
+            for count in self._list_reader_counts(total_bytes)
         )
 
-    def _list_reader_counts(self) -> list[int]:
-        config, total_bytes = self.config, self.total_bytes
+    def _list_reader_counts(self, total_bytes: float) -> list[int]:
+        config = self.config
         max_bytes = grow_task_limit(2 * config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
-        max_count = min(self.capacity.slot_count, math.ceil(total_bytes / config.tail_task_bytes))
-        return list({max(max_count >> shift, math.ceil(total_bytes / max_bytes), 1) for shift in range(0, 12, 2)})
+        max_count = min(self.capacity.slot_count, int(total_bytes / config.min_task_bytes))
+        return list_task_counts(math.ceil(total_bytes / max_bytes), max_count)
 
     def _price_blocks(self, size_bytes: float, further_range_count: int = 0) -> float:
         """The cost of one block for each sub-range of size_bytes."""
         range_count = size_bytes / divide_memory(self.capacity.task_memory_bytes).query_input_bytes
         return (range_count + further_range_count) * thresholds.MAX_EXCHANGE_BLOCK_BYTES / self._open_cost_bytes
+
+
+def list_task_counts(min_count: int, max_count: int) -> list[int]:
+    """Return max_count, halved again and again, and min_count. A cost changes by 6% at most between two of them."""
+    return sorted({max(max_count >> shift, min_count, 1) for shift in range(max_count.bit_length() + 1)})
 
 
 def _build_level(

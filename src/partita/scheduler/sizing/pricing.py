@@ -5,7 +5,6 @@ import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from partita.model.task import TaskMetrics
 from partita.scheduler.config import SchedulerConfig
 
 _MAX_IDLE_SLOT_SHARE = 0.1
@@ -21,21 +20,14 @@ class Capacity(NamedTuple):
     """The most tasks of a stage, other than groups, that the driver should start at once."""
     wait_seconds_per_byte: float = 0.0
     """How long a task waits for storage, per stored byte that it reads or writes."""
+    stage_latency_factor: float = 1.0
+    """The measured latency of a further stage, relative to the time of SchedulerConfig.min_merge_open_count opens."""
 
 
 def choose_group_slot_count(worker_slot_counts: Iterable[int]) -> int:
     """The smaller workers run no group, and have at most _MAX_IDLE_SLOT_SHARE of the slots."""
     counts = sorted(worker_slot_counts)
     return counts[bisect.bisect_right(list(itertools.accumulate(counts)), _MAX_IDLE_SLOT_SHARE * sum(counts))]
-
-
-def measure_wait_seconds_per_byte(scan_metrics: Iterable[TaskMetrics]) -> float:
-    """Only scans measure bandwidth. Other tasks also wait for opens, which must not lower the price of opens."""
-    seconds = size_bytes = 0.0
-    for metrics in scan_metrics:
-        seconds += metrics.wall_seconds - metrics.cpu_seconds - metrics.core_wait_seconds
-        size_bytes += metrics.input_bytes + metrics.shuffle_write_bytes
-    return max(seconds, 0) / size_bytes if size_bytes else 0.0
 
 
 def compute_open_cost_bytes(capacity: Capacity, stored_share: float, config: SchedulerConfig) -> float:

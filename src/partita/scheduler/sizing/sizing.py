@@ -73,6 +73,8 @@ def limit_retained_scan_count(
 ) -> list[float]:
     """The consumers of a few new files are sized by the retained runs, so every slot may open each task's file."""
     cheap_count = max(config.min_merge_open_count // (2 * slot_count), int(2 * sum(sizes) / config.tail_task_bytes))
+    if config.is_storage_remote:  # tail_task_bytes grows with the latency, which idle slots do not shorten.
+        cheap_count = max(cheap_count, int(_compute_break_even_task_count(2 * sum(sizes), slot_count, config)))
     task_count = max(min(cheap_count, config.max_retained_scan_task_count), math.ceil(sum(sizes) / max_bytes), 1)
     return reduce_task_count(sizes, task_count + (-task_count % slot_count if task_count > slot_count else 0))
 

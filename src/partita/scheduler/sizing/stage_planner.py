@@ -13,7 +13,6 @@ from partita.model.plan import (
     ALL_KEYS,
     BucketedInput,
     ExchangeInput,
-    ExchangeOutput,
     FetchInput,
     Plan,
     ScanInput,
@@ -34,9 +33,10 @@ from partita.scheduler.sizing.input_sizes import (
     list_divisible_inputs,
     requires_single_task,
 )
-from partita.scheduler.sizing.merging import MergePlanner, Reader
+from partita.scheduler.sizing.merging import MergePlanner, Reader, list_task_counts
 from partita.scheduler.sizing.pricing import Capacity
 from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, build_range_profile
+from partita.scheduler.sizing.scan_layout import ScanPricer, build_scan_pricer
 
 _MEMORY_PER_TASK_BYTE = 3
 """A task of this fraction of the memory limit sorts or joins its rows without spilling."""
@@ -84,53 +84,41 @@ class StagePlanner:
             cuts = sizing.pack_row_groups(row_group_sizes, self.settings.task_size_bytes)
         else:
             sizes = self._choose_sizes(task_set, profile)
-            if group_count := self._choose_scan_group_count(task_set, profile, len(sizes)):
+            if pricer := self._build_scan_pricer(task_set, profile):
                 slot_count, max_bytes = self.capacity.group_slot_count, self._compute_max_task_bytes(task_set, profile)
-                return grouping.build_scan_groups(profile, group_count, slot_count, max_bytes, self.config)
+                _, count, is_grouped, _ = pricer.choose_layout(len(sizes), max_bytes)
+                if is_grouped:
+                    return grouping.build_scan_groups(profile, count, slot_count, max_bytes, self.config)
+                sizes = sizes if count == len(sizes) else [profile.total_bytes / count] * count
             cuts = sizing.cut_by_sizes(profile, sizes)
         if scanned_input.is_sparse_fetch:
             cuts = np.concatenate((cuts, scanned_input.source_index.first_keys[::_MAX_SPARSE_FILE_COUNT]))
         return sizing.build_task_specs(profile, cuts)
 
-    def _choose_scan_group_count(self, task_set: ResolvedSet, profile: SizeProfile, task_count: int) -> int:
-        """Return 0 unless a pass through local disk costs less than the opens and merge levels that it saves."""
-        stage = self.plan.stages[task_set.plan_index]
-        is_scan = [type(item) for item in stage.inputs] == [ScanInput]
-        if (
-            not (is_scan and isinstance(stage.output, ExchangeOutput))
-            or stage.function_names
-            or stage.row_limit is not None
-        ):
-            return 0
-        if (exchange := self.plan.exchanges[stage.output.exchange_index]).kind != "hash":
-            return 0
-        counts = list(grouping.iterate_group_counts(profile.total_bytes, self.capacity, self.config))
-        scan, merge = (
-            MergePlanner(size_bytes, size_bytes, 0, self.capacity, self.config)
-            for size_bytes in (profile.total_bytes, min(profile.total_bytes, exchange.estimated_bytes))
-        )
+    def should_await_run(self, task_set: ResolvedSet, file_count: int) -> bool:
+        """Whether the consumers of a retained stage are faster if they wait for the merge of its file_count files."""
+        profile = task_set.profiles.get(0)
+        pricer = profile and self._build_scan_pricer(task_set, profile)
+        return pricer.price_layout(file_count).is_run_awaited if pricer else True
 
-        def estimate_cost(group_count: int) -> float:
-            count = group_count or task_count
-            later_cost = merge.choose_run_step(count)[0] if stage.retention else merge.estimate_read_cost(count)
-            return scan.price_step(count, is_grouped=bool(group_count), is_scan=True).cost + later_cost
-
-        return min([0, *counts], key=estimate_cost) if counts else 0
+    def _build_scan_pricer(self, task_set: ResolvedSet, profile: SizeProfile) -> ScanPricer | None:
+        is_read = task_set.inputs[0].source_index.is_read
+        arguments = profile.total_bytes, bool(2 * is_read.sum() > len(is_read)), self.capacity, self.config
+        return build_scan_pricer(self.plan, task_set.plan_index, *arguments)
 
     def _plan_run_tasks(self, task_set: ResolvedSet) -> list[TaskSpec]:
         """Each key of a retained run lies in one file, except that readers must be able to divide a hot key."""
         profile, file_count = task_set.profiles[0], len(task_set.inputs[0].exchange_index.files)
         config, total_bytes, slot_count = self.config, profile.total_bytes, self.capacity.slot_count
         planner = self._build_merge_planner(task_set, 0)
-        if (
-            planner.group_steps
-            and (step := planner.choose_run_step(count_overlapping_files(task_set.inputs[0]))[1]).is_grouped
-        ):
+        overlap_count = max(count_overlapping_files(task_set.inputs[0]), 1)
+        step = planner.choose_run_step(overlap_count)[1] if config.is_storage_remote else None
+        if step and step.is_grouped:
             files, width = task_set.inputs[0].exchange_index.ranges, self.capacity.group_slot_count
             return grouping.build_merge_groups(files, profile, step.task_count, 1, width, config)
         max_bytes = sizing.grow_task_limit(2 * config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
         task_bytes = min(max(total_bytes / slot_count, config.tail_task_bytes), max_bytes)
-        task_count = max(math.ceil(total_bytes / task_bytes), 1)
+        task_count = max(math.ceil(total_bytes / task_bytes), step.task_count if step else 1)
         sizes = [total_bytes / task_count] * task_count
         cuts = sizing.cut_by_sizes(profile, self._choose_reader_sizes(task_set, sizes, max_bytes))
         specs = sizing.build_task_specs(profile, np.concatenate((cuts, skew.isolate_hot_keys(profile, task_bytes))))
@@ -238,7 +226,8 @@ class StagePlanner:
         few_sizes = sizing.limit_reader_count(sizes, open_count, slot_count, max_bytes, config)
         if len(few_sizes) >= min(len(sizes), slot_count):
             return few_sizes
-        wave_sizes = sizing.reduce_task_count(sizes, slot_count)
+        counts = list_task_counts(len(few_sizes), slot_count) if config.is_storage_remote else [slot_count]
+        wave_sizes = min((sizing.reduce_task_count(sizes, count) for count in counts), key=estimate_seconds)
         is_faster = estimate_seconds(wave_sizes) + _MIN_SAVED_SECONDS < estimate_seconds(few_sizes)
         return wave_sizes if is_faster else few_sizes
 
