@@ -22,7 +22,9 @@ files, so a compacted run supersedes its parts, also if two jobs compact them at
 
 An error that became NULL cannot be told from `None`, so neither counts as a result. The first design only left them out. The second night
 would then have passed every old error beside 2% new texts, and exceeded `max_error_share`. A stored NULL therefore marks the call as a retry, whose
-errors count towards no limit. A call whose error can become another value, as in `coalesce` inside a lambda, is not cached.
+errors counted towards no limit. A job that had failed with nothing but NULLs then committed on its second submission, and so did a job with a
+smaller `max_error_share` than the one that stored the NULLs. A stage that exceeds a limit now publishes no results, and the job's limit covers the retries, among all
+rows that were looked up. Passing the hits through the call's stage would count them exactly, but send every digest to the GPU workers. A call whose error can become another value, as in `coalesce` inside a lambda, is not cached.
 
 ## Purge
 

@@ -6,6 +6,7 @@ import shutil
 import pyarrow.parquet as pq
 import pytest
 
+from partita.model.errors import PermanentTaskError
 from partita.model.table import TableOptions
 from partita.storage.state.removal import purge_runs
 from tests.physical.test_call_stages import GPU, QUERIES, build_corpus
@@ -93,6 +94,28 @@ def test_errors_are_retried_without_exceeding_the_limit(scorer, call, on_error):
         assert sum(text.startswith("bad") for text in set(scorer.arguments)) == 20 and len(scorer.arguments) < 30
     scorer.run_query(query)
     assert sum(text.startswith("bad") for text in scorer.arguments) < 3  # Those for which it returns None.
+
+
+@pytest.mark.parametrize(("call", "on_error"), [("TRY(score(text))", "raise"), ("score(text)", "null")])
+def test_job_that_exceeded_the_error_limit_fails_again(scorer, call, on_error):
+    scorer.options["on_error"] = on_error
+    path = scorer.corpus.write_pages("bad", 8, text=[f"bad {index}" for index in range(8)])
+    for _ in range(2):
+        with pytest.raises(PermanentTaskError, match="nothing but NULL"):
+            scorer.run_query(f"SELECT {call} FROM '{path}'")
+
+
+def test_retried_errors_count_towards_the_limit_of_the_job(scorer):
+    scorer.options |= {"on_error": "null", "max_error_share": 1.0}
+    scorer.corpus.write_pages("pages/bad", 40, text=[f"bad {index}" for index in range(40)])
+    scorer.run_query(SCORES)
+    scorer.options["max_error_share"] = 0.1
+    with pytest.raises(PermanentTaskError, match="40 of its 160 calls in the job"):
+        scorer.run_query(SCORES)
+    scorer.options["max_error_share"] = 0.3
+    scorer.run_query(SCORES)
+    with pytest.raises(PermanentTaskError, match="40 of its 40 calls in the job"):
+        scorer.run_query(SCORES + " WHERE text LIKE 'bad%'")
 
 
 def test_error_that_becomes_another_value_is_not_cached(scorer):

@@ -24,6 +24,8 @@ class CallCounts(Record, frozen=True):
     has_value: bool
     """Whether a call returned a value other than NULL."""
     first_error: str
+    retried_error_count: int = 0
+    """Of a cached function, for arguments that gave NULL in an earlier job. The other counts omit these calls."""
 
     def __add__(self, other: "CallCounts") -> "CallCounts":
         return CallCounts(
@@ -32,6 +34,7 @@ class CallCounts(Record, frozen=True):
             self.error_count + other.error_count,
             self.has_value or other.has_value,
             self.first_error or other.first_error,
+            self.retried_error_count + other.retried_error_count,
         )
 
     def describe_excess(self, function_name: str, scope: str) -> str | None:

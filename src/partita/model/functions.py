@@ -15,7 +15,7 @@ SINGLE_ROW_SUFFIX = "_single_row"
 POSITIONED_PREFIX = "__partita_positioned_"
 """Names the variant of a function that takes the row's source position before its other arguments."""
 RETRIED_PREFIX = "__partita_retried_"
-"""Names the variant of a cached function for the arguments that gave NULL before. Its errors count towards no limit."""
+"""Names the variant of a cached function for the arguments that gave NULL before. Only the job's limit applies."""
 DEFAULT_MAX_ERROR_SHARE = 0.1
 MAX_BATCH_SIZE = 2048
 """DuckDB's vector size."""

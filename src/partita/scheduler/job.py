@@ -6,11 +6,11 @@ from functools import partial
 
 import msgspec
 
-from partita.model.error_limit import find_job_error
 from partita.model.job import JobHistory, JobSpec, StageLedger, TaskManifest, TaskRecord
 from partita.model.status import AttemptStatus, JobError, JobState, JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.context import SchedulerContext
+from partita.scheduler.graph.call_errors import find_call_error, find_retry_error
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.task_set import TaskSet
 from partita.scheduler.recovery.run_totals import TotalsRecorder
@@ -272,8 +272,7 @@ class Job:
 
     def _commit(self, run: JobRun, history: JobHistory) -> None:
         graph = run.graph
-        call_counts = (item for task_set in graph.task_sets for item in task_set.statistics.call_counts.items())
-        if message := find_job_error(call_counts):
+        if message := find_call_error(graph.task_sets) or find_retry_error(graph.plan, graph.task_sets):
             run.fail(JobError(message))
             return
         run.phase, output_files = "committing", graph.compaction_set.get_result().output_files

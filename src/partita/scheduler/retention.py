@@ -8,6 +8,7 @@ from partita.model.plan import TableSink
 from partita.scheduler.commands import PublishRun, SelectRuns, TrimState
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.graph.cached_results import CachedResults
+from partita.scheduler.graph.call_errors import find_call_error
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.retained import RetainedScan
 from partita.scheduler.graph.topology import RetainedStage
@@ -30,6 +31,10 @@ class RetentionManager:
                 continue  # Another job would reuse the rows without reading the files.
             if stage.selection is not None and stage.final_set.result not in (None, stage.published_result):
                 stage.published_result = stage.final_set.get_result()
+                plan_stage = self._graph.plan.stages[stage.scan_set.plan_index]
+                is_store = plan_stage.result_cache and plan_stage.result_cache.role == "store"
+                if is_store and find_call_error(self._graph.task_sets, plan_stage.function_names):
+                    continue  # The next job would take these errors for retries, which a task or worker may repeat.
                 results = stage.scan_set.get_result(), stage.published_result
                 scan, max_bytes = self._describe_scan(stage), self._context.config.max_state_bytes
                 command = PublishRun(self._job_id, scan, stage.selection, *results, self._table_path, max_bytes)

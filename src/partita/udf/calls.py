@@ -62,6 +62,8 @@ class CallState:
     """By function name, the rows for which it returned."""
     error_counts: Counter[str] = field(default_factory=Counter)
     """By function name, the rows whose error on_error="null" or a TRY may have turned into NULL."""
+    retried_error_counts: Counter[str] = field(default_factory=Counter)
+    """The same for the variants with RETRIED_PREFIX, which error_counts omits."""
     first_errors: dict[str, FunctionError] = field(default_factory=dict)
     successful_names: set[str] = field(default_factory=set)
     """The functions that have returned a value other than NULL."""
@@ -73,7 +75,7 @@ class CallState:
     def begin_task(self) -> None:
         self.record.begin_task()
         self.nulled_row_count, self.last_error, self.fatal_errors = 0, None, {}
-        self.returned_counts, self.error_counts = Counter(), Counter()
+        self.returned_counts, self.error_counts, self.retried_error_counts = Counter(), Counter(), Counter()
         self.first_errors, self.successful_names = {}, set()
 
     def record_error(self, error: FunctionError, *, is_fatal: bool) -> FunctionError:
@@ -94,7 +96,8 @@ class CallState:
         call_counts: dict[str, CallCounts] = {}
         for function in functions:
             name = function.name
-            if call_count := self.returned_counts[name] + self.error_counts[name]:
+            call_count = self.returned_counts[name] + self.error_counts[name]
+            if call_count or self.retried_error_counts[name]:
                 details = self.first_errors[name].details if name in self.first_errors else ""
                 call_counts[name] = CallCounts(
                     function.max_error_share,
@@ -102,6 +105,7 @@ class CallState:
                     self.error_counts[name],
                     name in self.successful_names,
                     details[-_MAX_STORED_ERROR_LENGTH:].encode(errors="backslashreplace").decode(),
+                    self.retried_error_counts[name],
                 )
                 if message := call_counts[name].describe_excess(name, scope):
                     raise ErrorLimitError(message)
@@ -277,7 +281,7 @@ class FunctionCaller:
     def _handle_failed_row(self, cause: BaseException, position: int, values: Sequence[Any]) -> None:
         is_row_error = can_depend_on_row(cause) and not _has_system_message(cause, values)
         name, is_raised = self.function.name, self.function.on_error == "raise" or not is_row_error
-        call_state.error_counts[name] += not self.is_retry
+        (call_state.retried_error_counts if self.is_retry else call_state.error_counts)[name] += 1
         if is_raised or name not in call_state.first_errors:
             arguments = ", ".join(map(_ARGUMENT_FORMAT.repr, values))
             is_fatal = is_raised and (not is_row_error or isinstance(cause, FunctionTimeout))
