@@ -203,6 +203,26 @@ def test_failed_job_with_functions_resumes_only_on_request(cluster, workspace, t
         assert write_versions("new", "named", job_id="scores", resume=True)[0] == "scores"
 
 
+@pytest.mark.parametrize("is_local", [True, False])
+def test_retry_resumes_a_failed_job_whose_functions_have_versions(cluster, tmp_path, is_local) -> None:
+    outage_path = tmp_path / "outage"
+
+    def double_value(value: int) -> int:
+        if outage_path.exists():
+            raise ValueError("the service is down")
+        return 2 * value
+
+    with partita.connect(**{"slots": 1} if is_local else {"storage": cluster.storage.directory}) as session:
+        session.create_function("double_value", double_value, version="1")
+        values = session.sql("SELECT double_value(range) FROM range(3)")
+        outage_path.touch()
+        with pytest.raises(partita.JobFailedError, match="the service is down"):
+            values.write_parquet(tmp_path / "output", job_id="versioned")
+        outage_path.unlink()
+        values.write_parquet(tmp_path / "output", job_id="versioned")
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet' ORDER BY 1").fetchall() == [(0,), (2,), (4,)]
+
+
 def test_files_are_stored_with_the_job_and_identify_it(workspace, tmp_path) -> None:
     model_path = tmp_path / "model.txt"
 

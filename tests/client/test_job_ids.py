@@ -453,7 +453,7 @@ def test_id_in_the_generated_format_starts_no_job(any_session):
 @pytest.mark.parametrize("option", ["purge_deleted", "full_refresh"])
 def test_job_id_is_refused_with_a_refresh_option_that_its_job_lacked(local_session, option):
     (write := Write(local_session, "refresh", "SELECT 1 AS id")).run("first")
-    with pytest.raises(partita.UsageError, match=f"no record of --{option.replace('_', '-')}"):
+    with pytest.raises(partita.UsageError, match=f"no record of {option}=True"):
         write.run("first", **{option: True})
     for _ in range(2):
         write.run("second", **{option: True})

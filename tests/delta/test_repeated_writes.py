@@ -332,7 +332,7 @@ def test_max_deleted_rows_fails_the_job_before_its_commit(session, crawl, full_r
         rows.write_delta(crawl.table_path, overwrite=True, full_refresh=full_refresh, max_deleted_rows=5)
 
     write_table(0)
-    with pytest.raises(partita.JobFailedError, match=r"delete 91 of the 1,800 rows .* --max-deleted-rows is 5%"):
+    with pytest.raises(partita.JobFailedError, match=r"delete 91 of the 1,800 rows .* max_deleted_rows is 5%"):
         write_table(102)
     assert len(read_ids(crawl.table_path)) == 1800
     write_table(100)

@@ -12,6 +12,7 @@ import msgspec
 
 from partita.api.catalog import Catalog
 from partita.api.definition import Definition, SqlValue, format_column_list, format_script
+from partita.api.error_messages import use_parameter_names
 from partita.api.job import Job, JobLauncher
 from partita.api.query_results import (
     DEFAULT_MAX_ROWS,
@@ -73,6 +74,7 @@ def get_bucket_count(datasets: Iterable["Dataset"]) -> int | None:
     return max((dataset.bucket_count for dataset in datasets if dataset.bucket_count), default=None)
 
 
+@use_parameter_names
 @dataclass(frozen=True, eq=False)
 class Dataset:
     context: DatasetContext = field(repr=False)

@@ -10,6 +10,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from partita.api.error_messages import use_parameter_names
 from partita.client.discovery import wait_for_cluster
 from partita.client.errors import OutcomeUnknownError
 from partita.client.job import JobClient
@@ -45,6 +46,7 @@ class JobCancelledError(PartitaError):
         self.status = status
 
 
+@use_parameter_names
 class Job:
     """While one thread waits, another may call cancel."""
 

@@ -11,6 +11,7 @@ import msgspec
 from partita.api.catalog import Catalog
 from partita.api.dataset import Dataset, DatasetContext, get_bucket_count
 from partita.api.definition import SqlValue, extract_query, format_reader_query, format_value, substitute_datasets
+from partita.api.error_messages import use_parameter_names
 from partita.api.job import Job, JobLauncher
 from partita.api.partition_check import check_partial_query
 from partita.client.request import JobRequest
@@ -33,6 +34,7 @@ if TYPE_CHECKING:
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 
 
+@use_parameter_names
 class Session:
     """Made by partita.connect. Not for use by several threads."""
 

@@ -60,7 +60,9 @@ class JobRequest(Record, frozen=True):
 
     @property
     def may_reuse_saved_work(self) -> bool:
-        return self.resume or not self.functions
+        """The results of a function with a version are reusable, unless TRY may have suppressed a transient error."""
+        has_try = bool(self.functions and re.search(r"(?i)\btry\b", self.script))
+        return self.resume or (all(function.reuse_identity for function in self.functions) and not has_try)
 
     @property
     def run_settings(self) -> RunSettings:

@@ -80,6 +80,9 @@ class _CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return reference
 
     def reducer_override(self, item: Any) -> Any:
+        if isinstance(item, types.CodeType):  # cloudpickle replaces the file name, which tracebacks need.
+            constructor, arguments = self.dispatch_table[types.CodeType](item)
+            return constructor, tuple(item.co_filename if part == "<dynamic-code>" else part for part in arguments)
         is_copied = id(item) in self._copied_ids
         if isinstance(item, CACHE_WRAPPER_TYPE) and (is_copied or not get_importable_name(item)):
             # cloudpickle stores a functools.cache wrapper by name. Each executor gets an empty cache instead.

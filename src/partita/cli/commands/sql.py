@@ -68,7 +68,7 @@ def run_command(arguments: argparse.Namespace) -> ExitCode:
             with restore_interrupts(), open_progress_display() as display:
                 result = stack.enter_context(query_results.run_query(launcher, build_request, display.show_status))
         except (JobFailedError, JobCancelledError) as error:
-            print_message(f"error: {error}")
+            print_message(f"error: {type(error)(error.status)}")  # The message of error names Python parameters.
             return ExitCode.FAILED if isinstance(error, JobFailedError) else ExitCode.CANCELLED
         for path, defect in result.status.skipped_files.items():
             print_message(f"warning: skipped the input file {path}: {defect}")
