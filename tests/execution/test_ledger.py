@@ -309,9 +309,9 @@ SUBSTITUTIONS = {
         {},
     ),
     "file of a task": (
-        "scheduler.graph.indexes.SourceIndex.select_row_groups",
-        "[index]",
-        "[index - (key_range.start == 6)]",
+        "scheduler.graph.indexes.SourceIndex.pack_splits",
+        "get_content(start, end)",
+        "get_content(start - (key_range.start == 6), end - (key_range.start == 6))",
         IDS,
         {},
     ),

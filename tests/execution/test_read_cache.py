@@ -192,7 +192,7 @@ def test_reader_of_a_cleared_cache_adds_no_entry(reader, spill_root):
     reader.check_range()
     replace_read_cache(spill_root, 1)
     assert reader.check_range() >= len(reader.content)
-    assert list(spill_root.rglob("*")) == [get_cache_directory(spill_root, 1)]
+    assert set(spill_root.rglob("*")) == {get_cache_directory(spill_root, 1), spill_root / "was-locked"}
 
 
 def test_prefetch_waits_for_the_running_attempt_and_caches_a_prefix_of_the_split(split, reader, spill_root):

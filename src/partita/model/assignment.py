@@ -3,8 +3,8 @@
 import math
 from typing import Literal
 
-from partita.model.functions import Resources
 from partita.model.record import Record
+from partita.model.resources import Resources
 from partita.model.task import Task
 
 

@@ -9,6 +9,7 @@ import xxhash
 from msgspec.structs import replace
 
 from partita.model.record import Record
+from partita.model.resources import Resources
 
 SINGLE_ROW_SUFFIX = "_single_row"
 """Names the variant of a batch function that receives one row at a time, so that its results have a known order."""
@@ -19,8 +20,6 @@ RETRIED_PREFIX = "__partita_retried_"
 DEFAULT_MAX_ERROR_SHARE = 0.1
 MAX_BATCH_SIZE = 2048
 """DuckDB's vector size."""
-Resources = tuple[tuple[str, int], ...]
-"""Sorted pairs of a resource's name, such as "gpu", and a number of its units."""
 
 
 class FunctionFile(Record, frozen=True):

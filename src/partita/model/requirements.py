@@ -2,16 +2,15 @@
 
 import re
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 
-from partita.model.errors import UsageError
-from partita.model.functions import PythonFunction, Resources
+from partita.model.functions import PythonFunction
 from partita.model.record import Record
+from partita.model.resources import Resources
 
 PYTHON_NAME = "Python"
 """Names the interpreter among the packages. No normalized package name has a capital letter."""
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
-_MAX_UNIT_COUNT = 4096
 
 
 class Environment(Record, frozen=True):
@@ -53,16 +52,6 @@ def collect_requirements(functions: Iterable[PythonFunction]) -> Requirements:
         versions |= {(PYTHON_NAME, function.python_version), *function.package_versions.items()}
         resources.update(function.resources)
     return Requirements(tuple(sorted(versions)), tuple(dict(sorted(resources)).items()))
-
-
-def check_resources(resources: Mapping[str, int]) -> Resources:
-    """Raises UsageError for an invalid name or count."""
-    for name, count in resources.items():
-        if not (isinstance(name, str) and re.fullmatch(r"[a-z][a-z0-9_]{0,63}", name)):
-            raise UsageError(f"the resource name {name!r} must start with a-z, and have up to 64 of a-z, 0-9 and _")
-        if type(count) is not int or not 0 < count <= _MAX_UNIT_COUNT:
-            raise UsageError(f"the count of {name} is {count!r}: it must be an integer from 1 to {_MAX_UNIT_COUNT}")
-    return tuple(sorted(resources.items()))
 
 
 def normalize_package_name(name: str) -> str:

@@ -20,7 +20,8 @@ from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UsageError
 from partita.model.functions import DEFAULT_MAX_ERROR_SHARE, MAX_BATCH_SIZE, PythonFunction
 from partita.model.plan import Column
-from partita.model.requirements import PYTHON_VERSION, check_resources
+from partita.model.requirements import PYTHON_VERSION
+from partita.model.resources import check_resources
 from partita.model.units import convert_duration, convert_size
 from partita.udf.calls import call_in_decimal_context
 from partita.udf.function_files import read_function_file

@@ -5,8 +5,7 @@ import os
 from collections.abc import Collection, Mapping, Sequence
 
 from partita.model.errors import UsageError
-from partita.model.functions import Resources
-from partita.model.requirements import check_resources
+from partita.model.resources import Resources, check_resources
 
 Units = frozenset[tuple[str, int]]
 """Pairs of a resource's name and an index below its count."""

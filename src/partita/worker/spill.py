@@ -32,7 +32,7 @@ def create_spill_root(parent: Path) -> Iterator[Path]:
         _lock_directory(Path(name), wait=True),
     ):
         with contextlib.suppress(OSError):  # The disk may be full.
-            Path(name, _LOCK_MARKER_NAME).touch()
+            Path(name, _LOCK_MARKER_NAME).touch(0o600)
         yield Path(name)
 
 

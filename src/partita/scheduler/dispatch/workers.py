@@ -11,8 +11,8 @@ import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from partita.model.functions import Resources
 from partita.model.requirements import Environment, Requirements
+from partita.model.resources import Resources
 from partita.model.status import WorkerStatus
 from partita.scheduler.commands import Command, ConfirmRecord
 from partita.scheduler.config import SchedulerConfig
