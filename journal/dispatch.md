@@ -104,7 +104,7 @@ A task costs the driver about 1.2 ms in all. The fetches of `hundred-jobs` are 1
 
 ## Not built
 
-- **A scheduler process for each group of jobs.** It does nothing for one job.
+- **A scheduler process for each group of jobs.** It does nothing for one job. [A variant](scheduler-processes.md) was built later.
   - The driver keeps the election, the workers' health and the clients. It starts up to 16 scheduler processes, and gives each new job to the
     one with the fewest tasks. Each runs today's `Scheduler` for its jobs, with its own prefix of attempt ids.
   - A worker opens one connection to each process that holds some of its slots, so orders and reports bypass the driver. Its queue is already per job.

@@ -26,6 +26,13 @@ def test_placement(job, placed_count, expected_index):
     assert choose_scheduler(job, PLACED_JOBS[:placed_count], [10, 90, 0], SchedulerConfig()) == expected_index
 
 
+def test_burst_of_small_jobs_is_spread_before_any_worker_has_moved():
+    job, placed_jobs = JOB._replace(is_quick=True), []
+    for _ in range(90):
+        placed_jobs.append((choose_scheduler(job, placed_jobs, [100, 0, 0], SchedulerConfig()), job))
+    assert Counter(index for index, _ in placed_jobs) == {0: 30, 1: 30, 2: 30}
+
+
 def balance_workers(indexes, jobs, pinned_ids=(), round_count=12):
     """indexes has each worker's scheduler, and jobs each scheduler's weight and demand. Returns indexes by round."""
     balancer, rounds = LeaseBalancer(), []

@@ -13,6 +13,8 @@ from partita.model.plan import Plan
 from partita.model.record import Record
 from partita.scheduler.config import SchedulerConfig
 
+_MAX_BUSY_JOB_COUNT = 16
+"""A scheduler with this many jobs gets no urgent one while another has fewer."""
 _DEMAND_SECONDS = 1.0
 """A scheduler keeps its peak demand for this long, which covers the gaps between a job's stages."""
 _MIN_LEASE_SECONDS = 3.0
@@ -75,7 +77,9 @@ def choose_scheduler(
             return index  # They share their reads and retained runs.
     job_counts = Counter(index for index, _ in placed_jobs)
     if job.is_quick or (placed_jobs and job.priority > statistics.median(item.priority for _, item in placed_jobs)):
-        return max(range(len(slot_counts)), key=slot_counts.__getitem__)  # It may borrow or preempt slots there.
+        index = max(range(len(slot_counts)), key=lambda index: slot_counts[index] / (job_counts[index] + 1))
+        if job_counts[index] < _MAX_BUSY_JOB_COUNT:
+            return index  # It may borrow or preempt slots there.
     if len(placed_jobs) < config.max_single_scheduler_job_count:
         return 0
     return min(range(len(slot_counts)), key=job_counts.__getitem__)
