@@ -4,6 +4,7 @@ import collections
 import datetime
 import decimal
 import gzip
+import io
 import os
 import types
 
@@ -14,6 +15,8 @@ import pytest
 
 import partita
 from partita.model.plan import PART_VARIABLES
+from partita.udf.definitions import build_generator_function, describe_arrow_schema
+from partita.udf.generators import FileGenerator
 
 SCHEMA = pa.schema({"id": pa.int64(), "text": pa.string()})
 ROW_COUNT = 700
@@ -114,6 +117,18 @@ def test_rows_of_a_file_may_exceed_the_task_memory(directory):
         job = rows.write_parquet(directory / "output")
         assert job.get_status().output_row_count == 1500
         assert job.get_status().failed_attempt_count == 0
+
+
+def test_batches_stay_small_if_nested_values_suddenly_grow():
+    def generate_rows(file):
+        yield from [([{"text": "a"}],)] * 5000
+        yield from [([{"text": "a" * 100_000}],)] * 200
+
+    schema = pa.schema({"items": pa.list_(pa.struct({"text": pa.string()}))})
+    columns = describe_arrow_schema(duckdb.connect(), schema)
+    generator = FileGenerator(build_generator_function("generate_rows", generate_rows, columns, schema, [], {}))
+    batches = list(generator.read_batches(io.BytesIO(), 0, 1_000_000))
+    assert sum(map(len, batches)) == 5200 and max(batch.nbytes for batch in batches) < 1_200_000
 
 
 def test_damaged_file_fails_the_job_or_is_skipped_whole(session, directory, tmp_path):

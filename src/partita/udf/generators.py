@@ -18,6 +18,8 @@ from partita.udf.results import ResultChecker
 _MAX_BATCH_ROW_COUNT = 2048
 _MAX_MESSAGE_LENGTH = 300
 _END = object()
+_BATCH_TYPES = (pa.RecordBatch, pa.Table)
+_SEQUENCE_TYPES = (tuple, list)
 
 
 class FileGenerator:
@@ -31,16 +33,16 @@ class FileGenerator:
         """Raises BadFileError for an exception that the content of file may have caused, and else FunctionError."""
         position = first_position
         rows: list[tuple[Any, ...]] = []
-        # The size of nested values is known only after their conversion, so the batches start with one row.
+        # _estimate_size misses the buffers of some objects, so the converted batches limit the row count too.
         size_bytes, max_row_count = 0, 1
         try:
             items = self._caller.call_implementation([self._generator, file], position, position)
             items = check_result(iter, items)
             while True:
                 item = self._caller.call_implementation([next, items, _END], position + len(rows), position + len(rows))
-                if is_row := item is not _END and not isinstance(item, pa.RecordBatch | pa.Table):
+                if is_row := item is not _END and not isinstance(item, _BATCH_TYPES):
                     rows.append(self._convert_row(item))
-                    size_bytes += sum(map(sys.getsizeof, rows[-1]))
+                    size_bytes += _estimate_size(rows[-1])
                     if size_bytes < batch_bytes and len(rows) < max_row_count:
                         continue
                 values = [dict(zip(self._names, map(list, zip(*rows, strict=True)), strict=True))] if rows else []
@@ -60,11 +62,13 @@ class FileGenerator:
             raise self._caller.build_error(cause, positions, repr(file.name), is_fatal=True) from None
 
     def _convert_row(self, row: Any) -> tuple[Any, ...]:
+        if type(row) is tuple and len(row) == len(self._names):
+            return row
         if isinstance(row, tuple) and set(getattr(row, "_fields", ())) == self._names:
             return tuple(getattr(row, name) for name in self._names)
         if isinstance(row, Mapping) and row.keys() == self._names:
             return tuple(map(row.__getitem__, self._names))
-        if isinstance(row, tuple | list) and len(row) == len(self._names):
+        if isinstance(row, _SEQUENCE_TYPES) and len(row) == len(self._names):
             return tuple(row)
         raise ResultTypeError(
             f"{row!r:.200} is not a tuple, dictionary, RecordBatch or Table with the columns {list(self._names)}"
@@ -74,6 +78,12 @@ class FileGenerator:
         if not isinstance(value, dict):
             value.validate(full=True)  # DuckDB assumes valid UTF-8.
         return convert_table(value, self.schema, self._checker)
+
+
+def _estimate_size(value: Any) -> int:
+    if isinstance(value, _SEQUENCE_TYPES):
+        return sum(map(_estimate_size, value))
+    return sum(map(_estimate_size, value.items())) if isinstance(value, dict) else sys.getsizeof(value)
 
 
 def _describe_exception(error: Exception) -> str:
