@@ -1,3 +1,4 @@
+import random
 import subprocess
 import sys
 
@@ -30,7 +31,8 @@ def test_buffer_is_not_reused_after_an_exception():
 
 
 def test_file_has_no_bytes_of_an_earlier_file(tmp_path):
-    for name, content in {"long": b"a" * (3 * BUFFER_BYTES + 5), "short": b"b" * 7}.items():
+    contents = {str(count): random.Random(count).randbytes(count * BUFFER_BYTES + 5) for count in (4, 1, 0, 2)}
+    for name, content in contents.items():
         with DurableFileWriter(tmp_path / name) as file:
             file.write(content)
             file.finish()

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import xxhash
 
+from partita.execution.direct_io import allocate_pages
 from partita.execution.io_buffers import BUFFER_BYTES, borrow_buffer
 from partita.execution.write_verifier import WriteVerifier
 from partita.files.posix.direct_io import bypass_page_cache
@@ -31,7 +32,9 @@ class DurableFileWriter(ExitStack):
         self.callback(os.close, self.descriptor)
         self.size_bytes = 0
         self._hash = xxhash.xxh3_64()
-        self._buffers = [self.enter_context(borrow_buffer()) for _ in range(2)]
+        self._buffers = [memoryview(allocate_pages(0, BUFFER_BYTES)).cast("B")]
+        """The current one comes first. A file that fits into this one touches no huge page, which can be slow."""
+        self._borrowed_buffers = self.enter_context(ExitStack())  # They are returned after the threads have ended.
         self._buffered_bytes = 0
         self._threads = self.enter_context(ThreadPoolExecutor(4))
         self._verifier = WriteVerifier(path, self.descriptor, is_output, self._threads)
@@ -67,12 +70,14 @@ class DurableFileWriter(ExitStack):
         return self._hash.hexdigest()
 
     def _start_write(self) -> None:
+        full_buffer = self._buffers[0]
         if self._pending_write is not None:
             self._pending_write.result()
             self._verifier.start_read()
         else:
             bypass_page_cache(self.descriptor)
-        self._pending_write = self._threads.submit(self._write_fully, self._buffers[0])
+            self._buffers = [self._borrowed_buffers.enter_context(borrow_buffer()) for _ in range(2)]
+        self._pending_write = self._threads.submit(self._write_fully, full_buffer)
         self._buffers.reverse()
         self._buffered_bytes = 0
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import pyarrow as pa
 import xxhash
 
-from partita.execution.direct_io import read_pages
+from partita.execution.direct_io import allocate_pages, read_pages
 from partita.execution.io_buffers import BUFFER_BYTES, borrow_buffer
 from partita.execution.moosefs_checksums import BlockChecksums, has_moosefs_client
 from partita.files.interface import PAGE_BYTES
@@ -40,6 +40,8 @@ class WriteVerifier:
         self._is_remote = is_on_network_mount(str(path))
         self._block_checksums = BlockChecksums() if self._is_remote and has_moosefs_client() else None
         self._written_bytes = self._read_bytes = 0
+        self._small_file_buffer = memoryview(allocate_pages(0, BUFFER_BYTES)).cast("B")
+        """The allocator reuses memory only within a thread, so the reading threads allocate none."""
         self._read_hash = xxhash.xxh3_64()
         self._pending_read: Future[None] | None = None
 
@@ -79,9 +81,9 @@ class WriteVerifier:
 
     def _read_back(self, end: int) -> None:
         extents = [(start, min(start + BUFFER_BYTES, end)) for start in range(self._read_bytes, end, BUFFER_BYTES)]
+        if len(extents) == 1:  # A thread or a fresh huge page would cost a small file more than its read.
+            self._read_hash.update(self._read_extent(extents.pop(), self._small_file_buffer))
         with borrow_buffer() as first_buffer, borrow_buffer() as second_buffer:
-            if len(extents) == 1:  # Starting a thread would cost a small file more than its read.
-                self._read_hash.update(self._read_extent(extents.pop(), first_buffer))
             requests = zip(extents, itertools.cycle((first_buffer, second_buffer)))
             reads = (self._threads.submit(self._read_extent, extent, buffer) for extent, buffer in requests)
             for read, _ in itertools.pairwise(itertools.chain(reads, [None])):  # Starts each read one step early.

@@ -59,7 +59,7 @@ class ExecutorLauncher:
         socket.send_fds(self._socket, [request], descriptors)
 
     def _start_fork_server(self) -> None:
-        # Huge pages for PyArrow save 3 to 7% of the CPU time, but cost more than that if the host must supply
+        # Huge pages for PyArrow save 4 to 10% of the CPU time, but cost more than that if the host must supply
         # each one again (journal/huge-pages.md).
         page_environment = {"MIMALLOC_ALLOW_THP": "0"} if is_free_memory_returned() else {}
         self._socket, server_socket = socket.socketpair()
