@@ -115,5 +115,4 @@ A task costs the driver about 1.2 ms in all. The fetches of `hundred-jobs` are 1
   - A dead process is a takeover of its jobs: the successor loads them and adopts the attempts. Processes exit with the driver.
   - Each process caches its statuses once a second, and the driver concatenates them.
   - With 16 processes, the 267 CPU seconds would be 17 s each, against 67 s of work. That is arithmetic, not a measurement.
-- **Snapshots as columns.** The driver, and the commit, handle an object for each input file.
 - **Fetch tasks of 10 GiB** on the largest clusters, which would halve their task rate.

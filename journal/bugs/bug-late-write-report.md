@@ -24,7 +24,7 @@ A truncation, a new size, a rename and a removal show at once.
 A pending check first came on top of the task's own, which raised the metadata operations of a small task from 15.6 to 17.1. It now replaces
 that check, unless the version is weak. **Wrong guess: that this would restore the count.** It was 16.9 to 18.8, against 15.9, because a check by path
 takes two lookups and those of expired parents, where a descriptor takes one request. An executor therefore collects 64 files, or waits 10 s, and one
-listing answers for them.
+listing answers for them. That gave 15.8 and 16.2, in overloaded runs of 85 and 105 s, where idle nodes add about one.
 
 A retained run is published only after the check set, because a job that reuses it reads no file and so would check none.
 
