@@ -51,6 +51,18 @@ def test_results_survive_a_rewritten_reordered_and_widened_input(scorer, setting
     assert scorer.arguments == [text[:12] for text in new_pages["text"].to_pylist()]
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_shards_are_equal_with_an_empty_cache_a_full_cache_and_none(tmp_path, seed):
+    corpus = build_corpus(tmp_path, seed, draw_scaled_config(random.Random(seed)) if seed else None)
+    scorer, shards = Scorer(corpus, is_cached=True, version="1"), []
+    query = "SELECT score(text) % 3 AS class, list(id), sum(id * 0.1::DOUBLE) FROM {pages} GROUP BY class"
+    for index, uses_state in enumerate([True, True, False]):
+        output_path = tmp_path / f"shards-{index}"
+        corpus.cluster.run_request(scorer.build_request(query, output_path, shard_count=2, uses_state=uses_state))
+        shards.append(corpus.connection.sql(f"FROM '{output_path}/*.parquet'").fetchall())
+    assert shards[0] == shards[1] == shards[2]
+
+
 def test_refresh_with_a_condition_on_a_joined_column_passes_only_new_texts(scorer):
     value = "CASE WHEN b.id % 2 = 0 THEN score(p.text) END"
     query = f"SELECT p.*, {value} AS model FROM {{pages}} p JOIN {{blocklist}} b USING (url)"

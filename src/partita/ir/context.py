@@ -57,6 +57,11 @@ class PlanContext:
     """Ids with which an attribute's SQL name could equal the name of a source or output column."""
     _last_id: int = 0
 
+    @property
+    def plans_cache(self) -> bool:
+        """A cache's stages change the order of tied rows, so a fixed plan has them also without uses_cache."""
+        return self.uses_cache or self.has_fixed_plan
+
     def allocate_id(self) -> int:
         self._last_id += 1
         while self._last_id in self.reserved_ids:

@@ -32,7 +32,7 @@ def find_cache(call: Expression, context: PlanContext) -> str:
     nodes = list(walk_expression(call))
     calls = [node for node in nodes if isinstance(node, Call)]
     functions = [context.functions.get(fold_case(node.name)) for node in calls if node.is_python]
-    if not (context.uses_cache and any(function and function.is_cached for function in functions)):
+    if not (context.plans_cache and any(function and function.is_cached for function in functions)):
         return ""
     value = call.arguments[0] if isinstance(call, Call) and call.name == "TRY" else call
     if any(_suppresses_errors(node, context) for node in calls if node is not call and node is not value):

@@ -100,7 +100,7 @@ class _Separator:
     def _is_staged(self, value: Expression) -> bool:
         functions = (self.context.functions.get(fold_case(call.name)) for call in _list_python_calls(value))
         needs_stage = any(
-            item and (item.resources or (item.is_cached and self.context.uses_cache)) for item in functions
+            item and (item.resources or (item.is_cached and self.context.plans_cache)) for item in functions
         )
         return needs_stage and bool(find_attributes(value))
 
@@ -151,9 +151,8 @@ class _Separator:
         keys: Sequence[Attribute] = ()
         match operator:
             case op.Shuffle():
-                is_retained = self.state_policy in ("reuse", "rebuild") and find_retained_derivation(
-                    operator, self.context
-                )
+                may_retain = self.state_policy in ("reuse", "rebuild") and not self.context.has_fixed_plan
+                is_retained = may_retain and find_retained_derivation(operator, self.context)
                 return _Consumers(is_retained=bool(is_retained))
             case op.Project():
                 origins = (operator.definitions.get(key, key) for key in consumers.keys)
