@@ -246,7 +246,7 @@ class StageBuilder:
         self.exchanges.append(msgspec.structs.replace(exchange, estimated_row_bytes=estimate_width(child.attributes)))
         retention = describe_retention(derivation, self.engine_version) if derivation else None
         cache = shuffle.result_cache if self.context.uses_cache else None
-        cache = cache and add_engine_version(shuffle.result_cache, self.engine_version)
+        cache = cache and add_engine_version(cache, self.engine_version)
         self.stages += [msgspec.structs.replace(stage, retention=retention, result_cache=cache) for stage in stages]
         return index
 
