@@ -1,12 +1,10 @@
 """The listing of a source as a job stores it, and as the driver holds it."""
 
 import itertools
+from array import array
 from collections.abc import Iterable, Iterator
-from functools import cached_property
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from partita.model.packed import PackedBlock, PackedSequence, encode_item, format_array, hash_values
 from partita.model.plan import InputFile
@@ -34,15 +32,14 @@ class ListingSlice(Record, frozen=True):
 
 
 class PackedListing(PackedSequence[InputFile]):
-    @cached_property
-    def path_hashes(self) -> NDArray[np.uint64]:
-        return np.concatenate([hash_paths(()), *(np.frombuffer(item.path_hashes, np.uint64) for item in self.blocks)])
+    def join_path_hashes(self) -> bytes:
+        return b"".join(block.path_hashes for block in self.blocks)
 
     def get_slice(self, start: int, end: int) -> ListingSlice:
         return ListingSlice(self.get_content(start, end), len(range(len(self))[start:end]))
 
 
-def hash_paths(paths: Iterable[str]) -> NDArray[np.uint64]:
+def hash_paths(paths: Iterable[str]) -> "array[int]":
     return hash_values(map(str.encode, paths))
 
 

@@ -2,15 +2,18 @@
 
 import bisect
 import itertools
+from array import array
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, ClassVar, Generic, Self, TypeVar, overload
+from typing import TYPE_CHECKING, Any, ClassVar, Generic, Self, TypeVar, overload
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from partita.model.record import Record
+
+if TYPE_CHECKING:  # A client imports no array library.
+    import numpy as np
+    from numpy.typing import NDArray
 
 Item = TypeVar("Item")
 _ARRAY_32 = b"\xdd"
@@ -25,8 +28,8 @@ def format_array(content: bytes, count: int) -> bytes:
     return _ARRAY_32 + count.to_bytes(4) + content
 
 
-def hash_values(values: Iterable[bytes]) -> NDArray[np.uint64]:
-    return np.fromiter(map(xxh3_64_intdigest, values), np.uint64)
+def hash_values(values: Iterable[bytes]) -> "array[int]":
+    return array("Q", map(xxh3_64_intdigest, values))
 
 
 class PackedBlock(Record, Generic[Item], frozen=True, array_like=True):
@@ -40,7 +43,7 @@ class PackedBlock(Record, Generic[Item], frozen=True, array_like=True):
 
     @classmethod
     def pack_contents(cls, contents: Sequence[bytes], *fields: bytes) -> Self:
-        return cls(b"".join(contents), np.cumsum(list(map(len, contents)), dtype="<u4").tobytes(), *fields)
+        return cls(b"".join(contents), array("I", itertools.accumulate(map(len, contents))).tobytes(), *fields)
 
     def __len__(self) -> int:
         return len(self.ends) // 4
@@ -92,8 +95,10 @@ class PackedSequence(Sequence[Item]):
             parts.append(block.get_content(max(start - offset, 0), min(end - offset, len(block))))
         return b"".join(parts)
 
-    def select_items(self, indexes: NDArray[np.int64]) -> Iterator[Item]:
+    def select_items(self, indexes: "NDArray[np.int64]") -> Iterator[Item]:
         """Decodes each run of consecutive indexes together."""
+        import numpy as np
+
         starts, ends = np.diff(indexes, prepend=-2) != 1, np.diff(indexes, append=-2) != 1
         runs = map(self._iterate_range, indexes[starts].tolist(), (indexes[ends] + 1).tolist())
         return itertools.chain.from_iterable(runs)

@@ -3,12 +3,10 @@
 import functools
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
-import numpy as np
 import xxhash
-from numpy.typing import NDArray
 
 from partita.model.duration_units import DurationField
 from partita.model.error_limit import CallCounts
@@ -21,6 +19,10 @@ from partita.model.plan import InputFile, KeyRange, Sink, TableSink
 from partita.model.record import Record
 from partita.model.state import MapReference
 from partita.model.table import CHANGES_DIRECTORY, REJECTED_DIRECTORY, FileChange, TableFile
+
+if TYPE_CHECKING:  # A client imports no array library.
+    import numpy as np
+    from numpy.typing import NDArray
 
 
 class RowGroups(Record, frozen=True, array_like=True):
@@ -85,14 +87,12 @@ class FileSnapshot(Record, frozen=True, array_like=True):
         return ObjectVersion(self.size_bytes, self.token)
 
 
-SNAPSHOT_COLUMNS = np.dtype(
-    [
-        *((name, "<u8") for name in ("path_hash", "digest", "version_id")),
-        *((name, "<i8") for name in ("row_count", "size_bytes")),
-        ("row_group_count", "<u4"),
-        ("has_defect", "?"),
-    ]
-)
+SNAPSHOT_COLUMNS = [
+    *((name, "<u8") for name in ("path_hash", "digest", "version_id")),
+    *((name, "<i8") for name in ("row_count", "size_bytes")),
+    ("row_group_count", "<u4"),
+    ("has_defect", "?"),
+]
 """digest covers the whole FileSnapshot. size_bytes is that of its row groups."""
 
 
@@ -106,6 +106,8 @@ class SnapshotBlock(PackedBlock[FileSnapshot], frozen=True):
 
     @classmethod
     def pack(cls, files: Sequence[FileSnapshot]) -> "SnapshotBlock":
+        import numpy as np
+
         contents, columns = list(map(encode_item, files)), np.empty(len(files), SNAPSHOT_COLUMNS)
         columns["path_hash"], columns["digest"] = hash_paths(file.path for file in files), hash_values(contents)
         columns["version_id"] = [file.version_id for file in files]
@@ -117,7 +119,9 @@ class SnapshotBlock(PackedBlock[FileSnapshot], frozen=True):
         return cls.pack_contents(contents, columns.tobytes(), zlib.compress(msgspec.json.encode(entries), 3))
 
     @property
-    def columns(self) -> NDArray[np.void]:
+    def columns(self) -> "NDArray[np.void]":
+        import numpy as np
+
         return np.frombuffer(self.packed_columns, SNAPSHOT_COLUMNS)
 
     def list_defects(self) -> dict[str, str]:

@@ -37,7 +37,8 @@ def verify_task_set(task_set: ResolvedSet, tasks: Sequence[CommittedTask], plan:
         _check_equal(f"files in {task_set.name}", file_count, min(end, plan.sources[task_set.plan_index].file_count))
         blocks, listing = [task.manifest.result.snapshots for task in tasks], task_set.listing
         path_hashes = np.concatenate([block.columns["path_hash"] for block in blocks])
-        for index in np.flatnonzero(path_hashes != listing.path_hashes[:file_count])[:1].tolist():
+        listed_hashes = np.frombuffer(listing.join_path_hashes(), np.uint64)[:file_count]
+        for index in np.flatnonzero(path_hashes != listed_hashes)[:1].tolist():
             path = PackedSequence(blocks)[index].path
             raise IntegrityError(f"{task_set.name} describes {path} instead of {listing[index].path}")
         check_duration_units(item for task in tasks for item in task.manifest.result.duration_fields)
