@@ -15,6 +15,7 @@ Repeating `master`, `chunkserver` or `mount` after a crash restarts it with its 
 """
 
 import argparse
+import ctypes
 import fcntl
 import getpass
 import hashlib
@@ -243,6 +244,12 @@ class MooseFs:
     def build_client_command(self, command: Sequence[str]) -> list[str]:
         """Returns a command that can use MooseFS's client tools, as on a real client, and keeps its process id."""
         return self._wrap_command(["env", f"PATH={_build_environment()['PATH']}", *command])
+
+    def enter_namespace(self) -> None:
+        """Moves the calling thread, and so the threads and processes that it starts, into the network namespace."""
+        with self._namespace_path.open() as file:
+            if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), 0) != 0:
+                raise OSError(ctypes.get_errno(), f"cannot enter {self._namespace_path}")
 
     @property
     def _namespace(self) -> str:

@@ -7,11 +7,15 @@ import pyarrow.parquet as pq
 import pytest
 import xxhash
 
+from partita.execution.context import TaskContext
 from partita.execution.file_writer import DurableFileWriter
 from partita.execution.sink.encoder import Encoder
+from partita.execution.sink.sink import FileRequest, create_output_files
 from partita.ir.quoting import quote_string
 from partita.model.errors import PermanentTaskError
+from partita.model.plan import ALL_KEYS
 from partita.model.settings import JobSettings
+from tests.support.cluster import wait_until
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
 
@@ -139,6 +143,15 @@ def test_file_writer_stores_every_byte(tmp_path, size_bytes):
         checksum = file.finish()
     assert (tmp_path / "file").read_bytes() == content
     assert checksum == xxhash.xxh3_64_hexdigest(content)
+
+
+def test_progress_is_1_only_while_the_last_files_are_synced(tmp_path, monkeypatch):
+    context, observed = TaskContext(tmp_path, "attempt", 1 << 30, tmp_path), []
+    context.counters.expected_progress_bytes, context.counters.progress_bytes = 1, 1 << 30
+    monkeypatch.setattr(os, "fsync", lambda _: wait_until(lambda: context.progress == 1, "the progress is 1"))
+    request = FileRequest(lambda _: observed.append(context.progress), ALL_KEYS, "", extension=".csv")
+    create_output_files([request] * 2, context)
+    assert len(observed) == 2 and max(*observed, context.progress) < 1
 
 
 def test_statistics_of_an_input_do_not_hide_its_nan_rows(tmp_path):

@@ -2,8 +2,13 @@
 
 import random
 from collections import Counter
+from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from partita.model.settings import JobSettings
+from partita.model.task import TaskMetrics
+from partita.scheduler.commands import StartAttempt, StopAttempt
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import FakeCluster, get_task_id
 
@@ -84,3 +89,59 @@ def test_task_on_two_hung_mounts_runs_on_a_third_worker(cluster):
                 cluster.finish_attempt(start)
         cluster.advance_time(1)
     assert (len(hung_starts), cluster.get_status().state) == (2, "committed")
+
+
+def run_writes(cluster: FakeCluster, get_sync_seconds: Callable[[StartAttempt, int], float]) -> Counter[str]:
+    """Runs one wave of 100 tasks, which compute for 1 s and then wait in fsync. Returns the attempts of each task.
+
+    get_sync_seconds receives an attempt and the number of its task's earlier attempts.
+    """
+    for index in range(100):
+        cluster.add_worker(f"worker{index}", 1)
+    executor = cluster.submit_job(plans.build_scan_plan(), file_count=25, settings=MANY_TASKS)
+    cluster.run_to_set("stage0")
+    attempt_counts, times, execute_task = Counter(), {}, executor.execute_task
+    executor.execute_task = lambda task, attempt_id: replace(
+        execute_task(task, attempt_id), metrics=TaskMetrics(wall_seconds=times[attempt_id][1])
+    )
+    while cluster.list_running("stage0"):
+        for command in cluster.list_commands(StopAttempt):
+            if command.attempt_id in cluster.running:
+                cluster.fail_attempt(cluster.running[command.attempt_id], "aborted")
+        assert max(Counter(map(get_task_id, cluster.list_running())).values(), default=0) <= 3
+        for attempt_id, start in list(cluster.running.items()):
+            if attempt_id not in times:
+                times[attempt_id] = cluster.now, 1 + get_sync_seconds(start, attempt_counts[get_task_id(start)])
+                attempt_counts[get_task_id(start)] += 1
+            started_at, seconds = times[attempt_id]
+            cluster.progress[attempt_id] = min(cluster.now + 0.5 - started_at, 1)
+            if cluster.now >= started_at + seconds:
+                cluster.finish_attempt(start)
+        cluster.advance_time(0.5)
+    cluster.run_to_commit()
+    return attempt_counts
+
+
+def test_writes_on_slow_servers_are_repeated_until_one_avoids_them(tmp_path):
+    cluster, generator = FakeCluster(tmp_path), random.Random(1)
+    started_at = cluster.now
+    attempt_counts = run_writes(cluster, lambda _, count: 100 if generator.random() < 0.2 else 1 if count else 10)
+    assert cluster.now - started_at < 50
+    assert max(attempt_counts.values()) > 2 and attempt_counts.total() < 135
+    assert not any(worker.slow_until for worker in cluster.scheduler._pool.workers.values())
+
+
+def test_writes_on_saturated_storage_are_rarely_repeated(tmp_path):
+    generator = random.Random(1)
+    attempt_counts = run_writes(FakeCluster(tmp_path), lambda _, __: generator.uniform(5, 40))
+    assert attempt_counts.total() <= 110
+
+
+def test_further_write_replaces_the_oldest_duplicate(tmp_path):
+    cluster, task_ids = FakeCluster(tmp_path), {}
+
+    def get_sync_seconds(start: StartAttempt, count: int) -> float:
+        is_first_task = task_ids.setdefault(get_task_id(start), len(task_ids)) == 0
+        return 200 if is_first_task and count < 5 else 1
+
+    assert max(run_writes(cluster, get_sync_seconds).values()) >= 6

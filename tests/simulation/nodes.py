@@ -43,6 +43,7 @@ _HEARTBEAT_SECONDS = 1.0
 _POLL_SECONDS = 3.0
 _SUBTASK_FAILURE_PROBABILITY = 0.02
 _EARLY_RELEASE_PROBABILITY = 0.3
+_SLOW_WRITE_PROBABILITY = 0.4
 _SLOW_FUNCTION_PROBABILITY = 0.05
 _PREFIX_PROBABILITY = 0.4
 WorkerCommand = commands.StartAttempt | commands.RecallAssignments | commands.StopAttempt
@@ -222,6 +223,7 @@ class Worker:
         """Stands for the cache of plans."""
         self._call_times: dict[str, float] = {}
         """When each attempt of a slow function began. Its progress rises."""
+        self._syncing_ids: set[str] = set()
         self._has_stale_view = False
         self._unsent_reports: list[events.Event] = []
         world.kernel.call_later(world.random.random() * 0.1, self.process, self._send_heartbeat)
@@ -286,6 +288,7 @@ class Worker:
             progress = {
                 key: (now - self._call_times[key]) / 30 if key in self._call_times else 0.1 for key in self.attempts
             }
+            progress |= dict.fromkeys(self._syncing_ids & progress.keys(), 1.0)
             heartbeat = events.HeartbeatReceived(self.worker_id, progress, "mount hangs" if is_unhealthy else None)
             if self._world.has_backlog:
                 heartbeat = replace(heartbeat, start_order_count=self.connection.start_order_count, sent_at=now)
@@ -379,6 +382,9 @@ class Worker:
         manifest = TaskManifest(attempt.task_id, attempt.generation, attempt.attempt_id, assignment.lineage, result)
         if assignment.group_id:
             return manifest
+        if world.has_slow_writes and result.output_files and random.random() < _SLOW_WRITE_PROBABILITY:
+            self._syncing_ids.add(attempt.attempt_id)
+            world.kernel.sleep(random.uniform(2, 30))
         if attempt.slot_count == 1 and random.random() < _EARLY_RELEASE_PROBABILITY:
             world.counters["early release"] += 1
             self._queue.release_slot(attempt)

@@ -51,6 +51,8 @@ class World:
         """Attempts commit a prefix when they are asked to, and at random."""
         self.has_functions = False
         """Every other stage calls a function that needs a unit of a resource."""
+        self.has_slow_writes = False
+        """Attempts often wait in fsync for seconds, and report it."""
         self.has_groups = False
         self.has_recursion = False
         self.has_backlog = False

@@ -104,9 +104,9 @@ class Node:
 class Cluster:
     """Starts with no node. Leaving the context kills every node. Their logs stay in the directory."""
 
-    def __init__(self, directory: Path, log_level: str = "debug") -> None:
+    def __init__(self, directory: Path, log_level: str = "debug", storage_directory: Path | None = None) -> None:
         self.directory = directory
-        self.storage = initialize_storage(directory / "storage")
+        self.storage = initialize_storage(storage_directory or directory / "storage")
         self.drivers: list[Node] = []
         self.workers: list[Node] = []
         self.client = DriverClient(self.storage)

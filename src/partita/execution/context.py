@@ -62,6 +62,8 @@ class TaskContext:
     """A local directory that replaces job_directory for output files, which are then uploaded to an object store."""
     report_input_consumed: Callable[[], object] = bool
     """Called once only the writes, checks and commit of the result remain."""
+    is_syncing: bool = field(default=False, init=False)
+    """Every byte of the output files is written, and the attempt waits for their fsync and verification."""
     last_read_path: str | None = field(default=None, init=False)
     """The Parquet file that was decoded last, and so is the first suspect after an error."""
     read_times: dict[str, float] = field(default_factory=dict, init=False)
@@ -78,7 +80,9 @@ class TaskContext:
 
     @property
     def progress(self) -> float:
-        """The estimated share of the task that is done."""
+        """The estimated share of the task that is done. The scheduler takes 1 to mean is_syncing."""
+        if self.is_syncing:
+            return 1.0
         if not self.counters.expected_progress_bytes:
             return 0.0
         return limit_progress(self.counters.progress_bytes / self.counters.expected_progress_bytes)

@@ -12,6 +12,7 @@ from partita.model.status import JobError
 from partita.scheduler.commands import CommitFallback, DeleteFiles, SaveCatalog, StopAttempt, WriteCheckpoint
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.queues import JobQueues, WorkerQueue
+from partita.scheduler.dispatch.slow_writes import record_rewrite_outcome
 from partita.scheduler.dispatch.speculation import Straggler, is_on_slow_worker
 from partita.scheduler.early_staging import EarlyStaging
 from partita.scheduler.events import FilesChecked
@@ -213,6 +214,7 @@ class JobRun:
             seconds = max(now - winner.started_at, 0 if task.spec.group else record.result.metrics.wall_seconds)
             statistics.timings.append((size_bytes, seconds))
             statistics.worker_timings.append((size_bytes, record.result.metrics.wall_seconds or seconds))
+            record_rewrite_outcome(task, winner, now)
         for running in task.attempts:
             self.detach_attempt(running, "committed" if running is winner else "superseded")
             if running is not winner and running is not reporter:

@@ -19,14 +19,21 @@ from partita.scheduler.dispatch.queues import QueuedAttempt, WorkerQueue
 from partita.scheduler.dispatch.shared_state import request_selections
 from partita.scheduler.dispatch.shares import JobShares
 from partita.scheduler.dispatch.sharing import ReadSharing
-from partita.scheduler.dispatch.speculation import Straggler, find_stragglers, has_duplicate_budget, would_block
+from partita.scheduler.dispatch.slow_writes import is_write_overdue
+from partita.scheduler.dispatch.speculation import (
+    MAX_CONCURRENT_ATTEMPTS,
+    Straggler,
+    find_stragglers,
+    has_duplicate_budget,
+    would_block,
+)
 from partita.scheduler.dispatch.workers import Worker, WorkerGroup
 from partita.scheduler.graph.task_builder import build_task, count_files, list_intermediate_files
 from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 from partita.scheduler.recovery.prefixes import request_prefixes_before_loss, request_prefixes_of_tail
 from partita.scheduler.recovery.worker_losses import estimate_worker_lifetime
 from partita.scheduler.resizing import is_oversized
-from partita.scheduler.run import JobRun
+from partita.scheduler.run import JobRun, stop_attempt
 
 _BLOCKED_RECHECK_SECONDS = 1.0
 _ASSUMED_SLOWDOWN_FACTOR = 10
@@ -210,14 +217,13 @@ class Dispatcher:
         return task.wait_reason is not None
 
     def _can_duplicate(self, run: JobRun, straggler: Straggler) -> bool:
-        task = straggler.task
-        return (
-            task.attempts == straggler.attempts
-            and not task.wait_reason
-            and task.task_set.has_current_inputs
-            and (straggler.is_certain or has_duplicate_budget(task.task_set))
-            and not would_block(run.spec.job_id, task, self._context.pool, self._context.now)
-        )
+        task, pool, now = straggler.task, self._context.pool, self._context.now
+        if task.attempts != straggler.attempts or task.wait_reason or not task.task_set.has_current_inputs:
+            return False
+        if straggler.is_rewrite:
+            return is_write_overdue(task, pool, now, self._context.config.min_speculation_seconds)
+        has_budget = straggler.is_certain or has_duplicate_budget(task.task_set)
+        return has_budget and not would_block(run.spec.job_id, task, pool, now)
 
     def _start_duplicates(self, run: JobRun, only_urgent: bool) -> None:
         pool, now = self._context.pool, self._context.now
@@ -236,8 +242,20 @@ class Dispatcher:
             worker = group.choose_worker(slot_count, excluded_ids + group.list_undersized_ids(task), now)
             if worker is not None and worker.free_slot_count >= slot_count and worker.slow_until <= now:
                 run.stragglers.remove(straggler)
-                task.task_set.statistics.duplicate_count += not straggler.is_certain
-                self._start_attempt(run, task, worker, slot_count, "speculative")
+                self._start_duplicate(run, straggler, worker, slot_count)
+
+    def _start_duplicate(self, run: JobRun, straggler: Straggler, worker: Worker, slot_count: int) -> None:
+        task, statistics = straggler.task, straggler.task.task_set.statistics
+        self._start_attempt(run, task, worker, slot_count, "speculative")
+        if not straggler.is_rewrite:
+            statistics.duplicate_count += not straggler.is_certain
+            return
+        statistics.rewrite_count += 1
+        task.attempts[-1].is_rewrite = True
+        if len(task.attempts) > MAX_CONCURRENT_ATTEMPTS:
+            oldest_duplicate = task.attempts[1]
+            run.detach_attempt(oldest_duplicate, "superseded")
+            stop_attempt(oldest_duplicate, self._context)
 
     def _is_faster_to_wait(self, run: JobRun, task: TaskState) -> bool:
         """Whether the other workers would finish the task's set before a slow worker finished this task."""

@@ -6,10 +6,11 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.dispatch.slow_writes import is_write_overdue
 from partita.scheduler.dispatch.workers import WorkerPool
 from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 
-_MAX_CONCURRENT_ATTEMPTS = 3
+MAX_CONCURRENT_ATTEMPTS = 3
 _MIN_GAIN_FACTOR = 1.5
 """A duplicate must be expected to need at most 1 / 1.5 of the time that the running attempt still needs."""
 _OVERDUE_FACTOR = 3.0
@@ -40,6 +41,8 @@ class Straggler(NamedTuple):
     """So slow that its duplicate goes ahead of queued tasks: at the stage's end it would add its whole duration."""
     is_certain: bool
     """Variation does not explain the delay, so the duplicate needs no budget."""
+    is_rewrite: bool = False
+    """Its attempts wait in fsync. The rules and the budget of slow_writes.py apply instead."""
 
 
 def find_stragglers(
@@ -50,7 +53,12 @@ def find_stragglers(
     stragglers = []
     for task in tasks:
         task_set = task.task_set
-        if not task_set.has_current_inputs or task.wait_reason or len(task.attempts) >= _MAX_CONCURRENT_ATTEMPTS:
+        if not task_set.has_current_inputs or task.wait_reason:
+            continue
+        if is_write_overdue(task, pool, now, config.min_speculation_seconds):
+            stragglers.append(Straggler(task, task.attempts, is_urgent=False, is_certain=False, is_rewrite=True))
+            continue
+        if len(task.attempts) >= MAX_CONCURRENT_ATTEMPTS:
             continue
         attempts = [running for running in task.attempts if not pool.workers[running.worker_id].is_unresponsive]
         has_single_attempt = len(task.attempts) == 1
@@ -111,8 +119,9 @@ def _measure_rate(task_set: TaskSet) -> tuple[float, float]:
 
 
 def is_on_slow_worker(loser: RunningAttempt, winner: RunningAttempt, share: float, now: float) -> bool:
-    """share is the part of the task that winner has committed."""
-    return share * project_duration(loser, now) > _SLOW_WORKER_FACTOR * (now - winner.started_at)
+    """share is the part of the task that winner has committed. A wait in fsync is not the worker's fault."""
+    seconds = loser.progressed_at - loser.started_at if loser.is_syncing else project_duration(loser, now)
+    return share * seconds > _SLOW_WORKER_FACTOR * (now - winner.started_at)
 
 
 def _is_slow(running: RunningAttempt, expected_seconds: float, now: float) -> bool:

@@ -59,6 +59,13 @@ class RunningAttempt:
     blocked_paths: frozenset[str] = frozenset()
     first_progress: tuple[float, float] | None = None
     """The time and value of the first report of any progress."""
+    is_rewrite: bool = False
+    """It duplicates attempts that wait in fsync."""
+
+    @property
+    def is_syncing(self) -> bool:
+        """Whether it has waited for the fsync of its output files since progressed_at."""
+        return self.progress == 1 and not self.is_group
 
     @property
     def is_group(self) -> bool:
@@ -202,6 +209,10 @@ class SetStatistics:
     """The workers that were lost while they ran a task, since the latest commit."""
     duplicate_count: int = 0
     """Speculative attempts that are running, or did not win clearly."""
+    rewrite_count: int = 0
+    """The duplicates of attempts that waited in fsync, less the refunds for those that won. It can be negative."""
+    rewrite_timings: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT // 4))
+    """Size and duration of the latest that won."""
     metrics: TaskMetrics = field(default_factory=TaskMetrics)
     """Of every accepted manifest, including those that were later recomputed."""
     call_counts: dict[tuple[str, str], CallCounts] = field(default_factory=dict)

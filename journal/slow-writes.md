@@ -1,0 +1,39 @@
+# Writes that wait for slow servers
+
+## Problem
+
+On 400 workers, [the last stage](time-breakdown.md) was one wave of 1,600 tasks that waited in fsync. MooseFS gives each chunkserver the same number of
+chunks whatever its speed, and the servers received 59 to 213 MB/s. Half of the tasks ended within 16 to 20 s, nine tenths within 33 to 37 s, and the last after 53 to 65 s.
+
+## Options, in a model
+
+A fluid model, which was not kept: 1,600 files of 40 to 98 MB, with two copies of each chunk, on 60 servers that share their bandwidth equally among
+their chunks. A healthy server receives 200 MB/s. A repeated task needs 3 s before it writes, and a repeated file 0.2 s. A loser keeps writing, as a mount does after
+its process is killed. Seconds and extra bytes, as the mean of three seeds:
+
+| Policy | Equal servers | Two at 59 MB/s | One at 20 MB/s | 14 at 70 to 150 MB/s |
+|---|---|---|---|---|
+| None | 24 | 62 | 177 | 52 |
+| One duplicate for each of the last 25% | 25, +27% | 74, +27% | 203, +26% | 59, +26% |
+| The same for the last 5% | 24, +5% | 63, +5% | 188, +5% | 52, +5% |
+| Up to seven for each of the last 50% | 27, +62% | 41, +97% | 40, +89% | 78, +203% |
+| The same for the last 25% | 25, +28% | 34, +40% | 32, +34% | 52, +57% |
+| The same for the last 5% | 24, +5% | 53, +7% | 34, +6% | 51, +6% |
+| The last 50%, from a budget of 1% to which a win adds 2 | 24, +1% | 47, +10% | 44, +6% | 52, +11% |
+| **The same, and a win adds 4** | 24, +1% | 38, +11% | 37, +6% | 50, +31% |
+| The same, and a win adds 8 | 24, +1% | 39, +12% | 34, +6% | 53, +53% |
+| Only the file, for the last 25%, and a win adds 4 | 24, +5% | 29, +20% | 28, +12% | 45, +48% |
+
+**Wrong guess: one duplicate for each overdue task would remove the tail.** It is worse than none. Some duplicates land on a slow server again, the stage
+waits for those tasks, and their servers now have more to do. So a task may have eight attempts. No fixed share of the tasks suits all cases, whereas
+a budget that only wins enlarge measures whether storage has spare capacity.
+
+| Not built | Why |
+|---|---|
+| Writing only the file again | It gains another 5 to 9 s in the model. But a read of the blocked file waits for its writes, so every task would have to keep its output in memory or on local disk, also in the many waves that need no repeat. |
+| Fewer bytes in flight, or smaller files in several waves | By reasoning only: each server still gets the same bytes, so the slowest still needs as long. |
+
+With many moderately slow servers nothing gains much, because a new file rarely avoids them all. The first of the three real runs looks like that column, and the other two like the second.
+
+The executor reports the wait as a progress of exactly 1, so no message changed. Such a loser no longer marks its worker as slow: a tail of 160 tasks
+would have excluded a third of the workers from the next job.
