@@ -179,3 +179,30 @@ def test_preemption_frees_units_and_not_only_slots(cluster: FakeCluster):
         cluster.finish_attempt(snapshots[0])
     cluster.advance_time(0.5)
     assert [stop.attempt_id for stop in cluster.list_commands(StopAttempt)] == [holder.assignment.attempt.attempt_id]
+
+
+def start_jobs_with_one_and_three_units(cluster: FakeCluster, priority: int) -> list[StartAttempt]:
+    """Returns the attempts of the job "narrow", which hold all units."""
+    add_gpu_worker(cluster, slot_count=5, gpu_count=3)
+    for job_id, unit_count, job_priority in (("narrow", 1, 0), ("wide", 3, priority)):
+        function = replace(GPU_SCORE, resources=(("gpu", unit_count),))
+        cluster.submit_job(build_plan(("score",), functions=(function,)), job_id, file_count=64, priority=job_priority)
+        while snapshots := cluster.list_running("snapshot0"):
+            cluster.finish_attempt(snapshots[0])
+    holders = cluster.list_running("stage0")
+    assert [start.assignment.attempt.job_id for start in holders] == ["narrow"] * 3
+    return holders
+
+
+def test_task_with_several_units_gets_them_as_other_tasks_end(cluster: FakeCluster):
+    start_jobs_with_one_and_three_units(cluster, priority=0)
+    for _ in range(4):  # The job that has waited longest, which is "narrow", wins one tie.
+        cluster.finish_attempt(cluster.list_running("stage0")[0])
+    assert [start.assignment.attempt.job_id for start in cluster.list_running("stage0")] == ["wide"]
+
+
+def test_task_with_several_units_preempts_several_attempts(cluster: FakeCluster):
+    holders = start_jobs_with_one_and_three_units(cluster, priority=3)
+    cluster.advance_time(0.5)
+    stopped_ids = {stop.attempt_id for stop in cluster.list_commands(StopAttempt)}
+    assert stopped_ids == {holder.assignment.attempt.attempt_id for holder in holders}

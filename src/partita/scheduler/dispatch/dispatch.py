@@ -128,6 +128,7 @@ class Dispatcher:
         """Return the workers whose free slots are reserved for a task that needs more of them."""
         pool, now = self._context.pool, self._context.now
         reserved_ids: list[str] = []
+        reserved_units: set[tuple[str, str]] = set()
         deferred_tasks: list[tuple[JobRun, TaskState]] = []
         waiting_sets: set[TaskSet] = set()
         batch_size = self._choose_batch_size(runs)
@@ -146,6 +147,7 @@ class Dispatcher:
                 continue
             if not pool.get_group(head.task_set).has_free_slot:
                 waiting_sets.add(head.task_set)
+                reserved_units.update(_reserve_units(head.task_set, pool.get_group(head.task_set)))
                 continue
             run, task, worker = self._sharing.choose_task(run, head, runs, reserved_ids)
             if worker is None and self._sharing.should_wait(task):
@@ -162,8 +164,9 @@ class Dispatcher:
             group = pool.get_group(task.task_set)
             _reserve_function_memory(task.task_set, group)
             slot_count = group.get_task_slot_count(task)
-            excluded_ids = [*reserved_ids, *_list_avoided_ids(task, slot_count, group)]
-            if worker is None or worker.free_slot_count < slot_count or task.needs_largest_worker:
+            holder_ids = [worker_id for worker_id, name in reserved_units if name in dict(group.resources)]
+            excluded_ids = [*reserved_ids, *holder_ids, *_list_avoided_ids(task, slot_count, group)]
+            if worker is None or worker.free_slot_count < slot_count or task.needs_largest_worker or holder_ids:
                 worker = group.choose_worker(slot_count, excluded_ids, now)
             is_too_slow = worker is not None and worker.slow_until > now and self._is_faster_to_wait(run, task)
             if worker is not None and not is_too_slow:
@@ -328,6 +331,14 @@ def _reserve_function_memory(task_set: TaskSet, group: WorkerGroup) -> None:
     function_bytes = task_set.function_memory_bytes
     if function_bytes and not task_set.statistics.running_task_count and (capacity := group.get_capacity()):
         task_set.slot_count = max(task_set.slot_count, math.ceil(function_bytes / capacity.task_memory_bytes + 0.5))
+
+
+def _reserve_units(task_set: TaskSet, group: WorkerGroup) -> list[tuple[str, str]]:
+    """Returns pairs of a worker id and a resource name. Other tasks would take each unit as soon as it is free."""
+    if not group.needs_several_units or task_set.statistics.running_task_count or not group.active_workers:
+        return []
+    worker = min(group.active_workers.values(), key=lambda item: item.count_missing_units(group.resources))
+    return [(worker.worker_id, name) for name, _ in group.resources]
 
 
 def _list_avoided_ids(task: TaskState, slot_count: int, group: WorkerGroup) -> Sequence[str]:

@@ -33,6 +33,8 @@ def preempt_attempts(runs: Sequence[JobRun], context: SchedulerContext) -> None:
             _take_slots(run, task, each, guaranteed_count, group, context) for each in victims
         ):
             return
+        if group.needs_several_units and not run.busy_slot_count and _take_units(run, victims, group, context):
+            return
 
 
 def _take_slots(
@@ -78,6 +80,27 @@ def _take_worker(
     return False
 
 
+def _take_units(run: JobRun, victims: Sequence[JobRun], group: WorkerGroup, context: SchedulerContext) -> bool:
+    """Return whether one worker's units are being freed for a task that needs those of several attempts."""
+    resources, victims_by_id = group.resources, {victim.spec.job_id: victim for victim in victims}
+    workers = group.active_workers.values()
+    for worker in sorted(workers, key=lambda item: item.count_missing_units(resources, _list_ending_attempts(item))):
+        ending = _list_ending_attempts(worker)
+        attempts = [each for each in worker.attempts.values() if each.task and each.attempt.job_id in victims_by_id]
+        if worker.count_missing_units(resources, {*ending, *attempts}):
+            continue
+        for running in sorted(attempts, key=_rank_attempt, reverse=True):
+            victim = victims_by_id[running.attempt.job_id]
+            _stop_overdue_attempts([running], victim, run, context)
+            if worker.count_missing_units(resources, {*ending, running}) < worker.count_missing_units(
+                resources, ending
+            ):
+                _end_attempt(running, victim, run, context)
+                ending.append(running)
+        return bool(ending)
+    return False
+
+
 def _end_attempt(running: RunningAttempt, victim: JobRun, run: JobRun, context: SchedulerContext) -> None:
     """An attempt that would lose more than a few seconds commits a prefix, and any other is stopped."""
     is_long = context.now - running.started_at >= _PREFIX_TIMEOUT_SECONDS
@@ -107,11 +130,15 @@ def _frees_usable_slot(running: RunningAttempt, group: WorkerGroup) -> bool:
 
 def _count_freed_slots(worker: Worker, group: WorkerGroup) -> int:
     """Includes those of stopped and preempted attempts that have not ended yet. Without resources, none is usable."""
-    ending = [each for each in worker.attempts.values() if each.is_stopping or each.is_preempted]
+    ending = _list_ending_attempts(worker)
     has_units = worker.count_resource_tasks(group.resources, is_free=True) > 0
     if not (has_units or any(_frees_usable_slot(each, group) for each in ending)):
         return 0
     return worker.free_slot_count + sum(each.attempt.slot_count for each in ending)
+
+
+def _list_ending_attempts(worker: Worker) -> list[RunningAttempt]:
+    return [each for each in worker.attempts.values() if each.is_stopping or each.is_preempted]
 
 
 def _rank_attempt(running: RunningAttempt) -> tuple[bool, float]:

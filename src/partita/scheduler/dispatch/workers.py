@@ -101,6 +101,13 @@ class Worker:
         counts = ((units.get(name, 0) - is_free * self.busy_resources[name]) // count for name, count in resources)
         return min(counts, default=math.inf)
 
+    def count_missing_units(self, resources: Resources, ending: Iterable[RunningAttempt] = ()) -> int:
+        """Returns how many units of resources are not free, even once the attempts in ending have ended."""
+        free_units = Counter(self.environment.resources) - self.busy_resources
+        for running in ending:
+            free_units.update(dict(running.attempt.resources))
+        return (Counter(dict(resources)) - free_units).total()
+
     def record_slow_attempt(self, now: float, attempt_seconds: float = 0.0) -> None:
         """One pause delays all running attempts, so the worker is avoided for long only if it is slow again later.
 
@@ -157,6 +164,10 @@ class WorkerGroup:
     @property
     def has_free_slot(self) -> bool:
         return bool(self._workers_by_free_slots)
+
+    @property
+    def needs_several_units(self) -> bool:
+        return sum(count for _, count in self.resources) > 1
 
     @property
     def is_mostly_free(self) -> bool:
