@@ -86,6 +86,13 @@ def test_short_scan_uses_idle_slots_and_its_consumers_do_not_await_the_run(group
     assert not (layout.is_grouped or layout.is_run_awaited)
 
 
+@pytest.mark.parametrize("can_defer_run", [False, True])
+def test_deferred_run_costs_the_consumers_nothing(can_defer_run):
+    planner = MergePlanner(1e10, 1e10, 1e10, Capacity(1600, TASK_MEMORY_BYTES, 4), HIGH_LATENCY_CONFIG)
+    pricer = ScanPricer(planner, planner, builds_run=True, reuses_runs=False, can_defer_run=can_defer_run)
+    assert pricer.price_layout(200).is_run_awaited != can_defer_run
+
+
 def test_slow_server_gets_fewer_files():
     capacity = Capacity(1600, TASK_MEMORY_BYTES, stage_latency_factor=2)
     slow_config = replace(HIGH_LATENCY_CONFIG, opens_per_second=600, min_merge_open_count=500)

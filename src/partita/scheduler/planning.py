@@ -7,7 +7,6 @@ from functools import partial
 from msgspec.structs import replace
 
 from partita.model.job import JobSpec, TaskSplit
-from partita.model.plan import FetchInput
 from partita.scheduler.commands import CommitLayout, CommitSplit
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch_rate import fit_to_dispatch_rate
@@ -21,12 +20,12 @@ from partita.scheduler.graph.topology import PreparedLayout, prepare_layout
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from partita.scheduler.sizing.fixed_tasks import apply_nominal_capacity
+from partita.scheduler.sizing.scan_layout import ends_with_short_fetch
 from partita.scheduler.sizing.stage_planner import StagePlanner
 from partita.scheduler.storage_measurement import apply_measured_storage
 from partita.storage.state.selection import RunSelection, SelectedRun
 
 _AWAITED_MERGE_OPEN_FACTOR = 20
-_MAX_SHORT_FETCH_SLOT_BYTES = 512 << 20
 
 
 class TaskPlanner:
@@ -133,17 +132,14 @@ class TaskPlanner:
 
         Other jobs may wait for the run, so there must be none yet, and the fetch must be short.
         """
-        context, plan = self._context, self._graph.plan
-        match plan.stages[-1].inputs:
-            case [FetchInput(is_sparse=False) as fetch] if not (plan.stages[-1].function_names or self._graph.loops):
-                return (
-                    context.config.is_storage_remote
-                    and sum(spec.group.slot_count if spec.group else 1 for spec in layout.tasks) < self.slot_count
-                    and plan.sources[fetch.source_index].estimated_bytes
-                    <= self.slot_count * _MAX_SHORT_FETCH_SLOT_BYTES
-                    and len(context.cluster_job_sizes | context.job_sizes) == 1
-                )
-        return False
+        context = self._context
+        return (
+            context.config.is_storage_remote
+            and sum(spec.group.slot_count if spec.group else 1 for spec in layout.tasks) < self.slot_count
+            and ends_with_short_fetch(self._graph.plan, self.slot_count)
+            and not self._graph.loops
+            and len(context.cluster_job_sizes | context.job_sizes) == 1
+        )
 
     def _apply_layout(self, layout: PreparedLayout) -> None:
         layout.tasks.task_set.is_being_planned = False
