@@ -82,8 +82,6 @@ def main() -> None:
             label = "local" if delay_ms is None else f"S3 + {delay_ms:g} ms"
             times = f"{seconds:.2f} s, job {status['wall_seconds']:.2f} s, CPU {status['cpu_seconds']:.1f} s"
             print(f"{label}: {times}; {describe_requests(proxy.requests, url)}", flush=True)
-            if path := os.environ.get("TRACE"):
-                Path(path).write_text(json.dumps([status, proxy.requests]))
             proxy.reset()
             assert checksum_output(target, arguments.table) == expected
 

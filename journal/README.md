@@ -7,7 +7,7 @@ of their time, and [the docs](../docs/internals/architecture.md) describe today'
 |---|---|
 | Partitioning and exchanges | [routing-keys](routing-keys.md), [shuffle-format](shuffle-format.md), [merge-levels](merge-levels.md), [exchange-pricing](exchange-pricing.md), [open-price](open-price.md), [exchange-groups](exchange-groups.md), [exchange-on-machines](exchange-on-machines.md), [hot-key-filter](hot-key-filter.md), [skew-and-memory](skew-and-memory.md), [references-to-wide-values](references-to-wide-values.md), [bucketed-outputs](bucketed-outputs.md) |
 | Planning | [planner-front-end](planner-front-end.md), [duckdb-boundary](duckdb-boundary.md), [sampled-estimates](sampled-estimates.md), [fallback-plans](fallback-plans.md), [join-strategy](join-strategy.md), [subqueries](subqueries.md), [order-and-ties](order-and-ties.md), [late-materialization](late-materialization.md), [column-lineage](column-lineage.md), [text-calls](text-calls.md), [several-outputs](several-outputs.md), [recipes](recipes.md), [stored-text](stored-text.md) |
-| Input files | [sources](sources.md), [input-watermark](input-watermark.md), [file-catalog](file-catalog.md), [small-inputs](small-inputs.md), [bad-files](bad-files.md) |
+| Input files | [sources](sources.md), [input-watermark](input-watermark.md), [file-catalog](file-catalog.md), [small-inputs](small-inputs.md), [bad-files](bad-files.md), [object-stores](object-stores.md) |
 | CSV, JSON and dirty input | [csv-grammar](csv-grammar.md), [csv-casts](csv-casts.md), [json-schema](json-schema.md), [unchecked-inputs](unchecked-inputs.md), [dirty-input](dirty-input.md), [text-input-checks](text-input-checks.md) |
 | Reading and writing Parquet | [fetch-stage](fetch-stage.md), [per-column-data-path](per-column-data-path.md), [parquet-sink](parquet-sink.md), [text-pages](text-pages.md), [page-selection](page-selection.md), [wide-rows](wide-rows.md), [fixed-costs](fixed-costs.md) |
 | Outputs | [output-file-sizes](output-file-sizes.md), [partitioned-output](partitioned-output.md), [shards](shards.md), [fixed-shard-plans](fixed-shard-plans.md) |

@@ -94,6 +94,17 @@ def test_filename_column_has_the_url(workspace, url):
     assert duckdb.sql(f"FROM '{workspace.output}/*.parquet'").fetchall() == expected
 
 
+def test_uploaded_output_is_checked_against_its_manifest(workspace, url):
+    run_job(workspace, url)
+    upload_directory(workspace.output, f"{url}/copy")
+    workspace.output = workspace.directory / "second"
+    write_query(workspace, "FROM '{data}/copy/*.parquet'")
+    assert json.loads(run_command(*get_arguments(workspace, url)).stdout)["output_row_count"] == 700
+    put_object(f"{url}/copy/other.parquet", (workspace.directory / "pages/0.parquet").read_bytes())
+    result = run_command(*get_arguments(workspace, url, "--overwrite"), exit_code=3)
+    assert f"{url}/copy/other.parquet is inside a Partita output" in result.stderr
+
+
 def test_delta_table_of_another_writer(workspace, url):
     rows = duckdb.sql(f"FROM '{workspace.directory}/pages/*.parquet'").to_arrow_table()
     write_deltalake(f"{url}/table", rows, partition_by=["is_new"], storage_options=STORAGE_OPTIONS)

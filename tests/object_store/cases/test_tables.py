@@ -58,6 +58,10 @@ def test_create_refresh_verify_and_vacuum(workspace):
     assert change["operation"] == "refresh" and change["reused_row_count"] and change["deleted_row_count"]
     assert any(name.endswith(".bin") for name in workspace.list_data_files())
     workspace.assert_rows()
+    table, workspace.table = workspace.table, f"{workspace.url}/copy"
+    workspace.run_job(query=f"FROM delta_scan('{table}')")
+    workspace.assert_rows()
+    workspace.table = table
     workspace.add_pages(2000, 50)
     workspace.run_job("--overwrite", "--purge-deleted")
     files = workspace.list_data_files()

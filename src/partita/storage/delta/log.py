@@ -127,6 +127,8 @@ def list_versions(storage: FileTree, table_path: str) -> list[int]:
         with storage.open_directory(table_path) as table:
             if (version := find_checkpoint_version(table, listing, max(checkpoints))) > last_entry_version:
                 versions.append(version)
+    if is_object_url(storage.resolve_path("")):  # Its listing is never cached, and each lookup costs two requests.
+        return versions
     while is_present(storage, get_entry_path(table_path, version := versions[-1] + 1 if versions else 0)):
         versions.append(version)
     return versions
