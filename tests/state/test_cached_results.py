@@ -1,13 +1,18 @@
 """A function with cache=True receives only the arguments that no earlier job has passed to it."""
 
+import os
 import random
 import shutil
+from pathlib import Path
+from types import SimpleNamespace
 
+import pyarrow
 import pyarrow.parquet as pq
 import pytest
 
 from partita.model.errors import PermanentTaskError
 from partita.model.table import TableOptions
+from partita.physical import call_caches
 from partita.storage.state.removal import purge_runs
 from tests.physical.test_call_stages import GPU, QUERIES, build_corpus
 from tests.support.in_process_cluster import draw_scaled_config
@@ -128,6 +133,36 @@ def test_retried_errors_count_towards_the_limit_of_the_job(scorer):
     scorer.run_query(SCORES)
     with pytest.raises(PermanentTaskError, match="40 of its 40 calls in the job"):
         scorer.run_query(SCORES + " WHERE text LIKE 'bad%'")
+
+
+def test_errors_of_a_recomputed_task_count_once(scorer, monkeypatch):
+    scorer.options["on_error"], cluster = "null", scorer.corpus.cluster
+    scorer.corpus.write_pages("pages/bad", 20, text=[f"bad {index}" for index in range(20)])
+    scorer.run_query(SCORES)
+    scorer.corpus.write_pages("pages/new", 5)
+    run_attempt, is_lost = cluster._run_attempt, False
+
+    def lose_files_after_the_calls(start):
+        nonlocal is_lost
+        run_attempt(start)
+        if not is_lost and scorer.log_path.read_text():
+            is_lost = True
+            for path in Path(cluster.storage.directory).glob("work-*/*.exchange"):
+                path.unlink()
+
+    monkeypatch.setattr(cluster, "_run_attempt", lose_files_after_the_calls)
+    scorer.run_query(SCORES)
+    assert scorer.arguments.count("bad 0") == 2
+
+
+def test_key_has_the_submitter_and_the_package_versions(scorer, monkeypatch):
+    scorer.run_query(SCORES)
+    scorer.options["package_versions"] = {"pyarrow": pyarrow.__version__}
+    scorer.run_query(SCORES)
+    assert len(scorer.arguments) == 120
+    monkeypatch.setattr(call_caches, "os", SimpleNamespace(getuid=lambda: os.getuid() + 1))
+    scorer.run_query(SCORES)
+    assert len(scorer.arguments) == 120
 
 
 def test_error_that_becomes_another_value_is_not_cached(scorer):

@@ -25,13 +25,15 @@ def find_retry_error(plan: Plan, task_sets: Sequence[TaskSet]) -> str | None:
     for name, counts in totals.items():
         if not counts.retried_error_count:
             continue
-        call_count = 0
+        call_count = error_count = 0
         for task_set in task_sets:
             if task_set.kind == "query" and fold_case(name) in plan.stages[task_set.plan_index].function_names:
                 items = [item for key, item in task_set.statistics.call_counts.items() if key[0] == name]
                 own_count = sum(item.call_count + item.retried_error_count for item in items)
                 call_count += max(own_count, _count_looked_up_rows(plan, task_set))
-        total = replace(counts, call_count=call_count, error_count=counts.error_count + counts.retried_error_count)
+                current = (manifest.result.call_counts.get(name) for manifest in task_set.manifests.values())
+                error_count += sum(item.error_count + item.retried_error_count for item in current if item)
+        total = replace(counts, call_count=call_count, error_count=error_count)
         if message := total.describe_excess(name, "in the job, cached ones included,"):
             return message
     return None

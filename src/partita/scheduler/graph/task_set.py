@@ -372,8 +372,13 @@ class TaskSet:
             add_call_counts(self.statistics.call_counts, (name, manifest.worker_id), counts)
         self._count_task(task, manifest, 1)
         exchanges = tuple(WrittenExchange(item.file) for item in result.further_exchanges)
+        call_counts = {  # find_retry_error needs the errors without those of recomputed tasks.
+            name: msgspec.structs.replace(counts, first_error="")
+            for name, counts in result.call_counts.items()
+            if counts.error_count or counts.retried_error_count
+        }
         result = msgspec.structs.replace(
-            result, histogram=None, call_counts={}, further_exchanges=exchanges, metrics=_NO_METRICS
+            result, histogram=None, call_counts=call_counts, further_exchanges=exchanges, metrics=_NO_METRICS
         )
         lineage = manifest.lineage_digest
         lineage = self.resolved.lineage if self.resolved and self.resolved.lineage == lineage else lineage
