@@ -145,3 +145,19 @@ def test_further_write_replaces_the_oldest_duplicate(tmp_path):
         return 200 if is_first_task and count < 5 else 1
 
     assert max(run_writes(cluster, get_sync_seconds).values()) >= 6
+
+
+def test_write_on_an_unhealthy_worker_is_repeated_within_the_budget(cluster):
+    start_scan(cluster, 8)
+    syncing_starts = cluster.list_running()
+    cluster.progress = dict.fromkeys(cluster.running, 1.0)
+    cluster.unhealthy_reasons = {start.worker_id: "a write has not returned" for start in syncing_starts}
+    cluster.add_worker("healthy", 64)
+    cluster.advance_time(0.5)
+    task_ids = Counter(map(get_task_id, cluster.list_running()))
+    assert set(task_ids.values()) == {1}
+    for _ in range(60):
+        for start in cluster.list_running(worker_id="healthy"):
+            cluster.finish_attempt(start)
+        cluster.advance_time(0.5)
+    assert cluster.get_status().state == "committed"

@@ -282,7 +282,8 @@ class Scheduler:
                 self._end_attempt(worker.worker_id, attempt_id)
             if (is_absent or has_health_changed) and (run := self._find_run(running.attempt)) is not None:
                 # An unhealthy worker's attempt is not stopped: after a short outage it may still finish first.
-                if is_absent or event.unhealthy_reason is not None:
+                # Saturated storage delays the health probe too, so a wait in fsync stays subject to the budgets.
+                if is_absent or (event.unhealthy_reason is not None and not running.is_syncing):
                     run.abandon_attempt(running)
                 else:
                     run.adopt_attempt(running)

@@ -140,7 +140,11 @@ class AttemptRunner:
         )
         if assignment.group_id:
             return manifest
-        winner = _commit_manifest(store, manifest)
+        self._estimate_progress = lambda: 1.0  # The record's fsync can wait for a slow server too.
+        try:
+            winner = _commit_manifest(store, manifest)
+        finally:
+            self._estimate_progress = None
         if assignment.staging is not None and winner is manifest:
             link_output_files(store, assignment.staging, plan.sink, [manifest])
         return winner

@@ -64,7 +64,7 @@ class RunningAttempt:
 
     @property
     def is_syncing(self) -> bool:
-        """Whether it has waited for the fsync of its output files since progressed_at."""
+        """Whether it has waited for the fsync of its output files or its record since progressed_at."""
         return self.progress == 1 and not self.is_group
 
     @property
