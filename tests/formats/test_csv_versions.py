@@ -1,4 +1,4 @@
-"""A scan reads only the version of a CSV file that its snapshot has checked."""
+"""A scan reads only the version of a CSV or gzip JSON file that its snapshot has checked."""
 
 import gzip
 import os
@@ -11,7 +11,13 @@ from partita.model.errors import PermanentTaskError
 from tests.support.text_input import run_query
 
 
-@pytest.mark.parametrize(("name", "encode"), [("0.csv", bytes), ("0.csv.gz", gzip.compress)])
+def encode_gzip_json(csv_content):
+    return gzip.compress(b'{"%s": %s}' % tuple(csv_content.split()))
+
+
+@pytest.mark.parametrize(
+    ("name", "encode"), [("0.csv", bytes), ("0.csv.gz", gzip.compress), ("0.json.gz", encode_gzip_json)]
+)
 def test_directory_is_replaced_only_while_the_scan_reads(tmp_path, monkeypatch, name, encode):
     """The checks before and after the scan see the original file."""
 

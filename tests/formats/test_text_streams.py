@@ -2,13 +2,17 @@
 
 import bz2
 import gzip
+import io
 import lzma
+import random
 from pathlib import Path
 
 import duckdb
+import pyarrow as pa
 import pytest
 import zstandard
 
+from partita.formats.text_streams import decompress_chunks
 from partita.model.errors import PlanningError
 from tests.support.inline import run_script
 from tests.support.text_input import check_bad_file, run_query
@@ -90,3 +94,50 @@ def test_json_file_without_a_record_is_bad(options):
     reader = f"read_ndjson('{{}}.json', ignore_errors = true, maximum_sample_files = 1{options})"
     check_bad_file("FROM " + reader.replace("{}", "*"), r"1\.json.*no valid JSON record")
     assert run_query("FROM " + reader.replace("{}", "0")) == [(1, "u1"), (None, None)]
+
+
+def compress_member(content, name):
+    with gzip.GzipFile(name, "wb", fileobj=(buffer := io.BytesIO()), mtime=0) as file:
+        file.write(content)
+    return buffer.getvalue()
+
+
+@pytest.mark.parametrize("max_member_bytes", [40, 5000, 3 << 20])
+def test_gzip_members_give_whole_chunks(max_member_bytes):
+    """Headers with a file name, trailers and empty members lie across the ends of inputs and chunks."""
+    generator = random.Random(max_member_bytes)
+    count = min(20_000, (12 << 20) // max_member_bytes)
+    sizes = [generator.randrange(max_member_bytes) for _ in range(count)]
+    members = [generator.choice([bytes(size), generator.randbytes(size).hex().encode()[:size]]) for size in sizes]
+    Path("0.gz").write_bytes(b"".join(compress_member(member, "n" * generator.randrange(50)) for member in members))
+    content = b"".join(members)
+    expected = [content[start : start + 100_000] for start in range(0, len(content), 100_000)]
+    assert list(map(bytes, decompress_chunks("0.gz", "gzip", chunk_bytes=100_000))) == expected
+
+
+def test_damaged_gzip_stream_is_detected_where_zlib_detects_it():
+    member = compress_member(encode_rows("json", range(30)), "name")
+    streams = [member + member[:length] for length in range(1, len(member))]
+    streams += [member + bytes(length) + end for length in (1, 7, 4096) for end in (b"", member)]
+    streams += [member + member[:i] + bytes([member[i] ^ 1 << i % 8]) + member[i + 1 :] for i in range(len(member))]
+    for stream in streams:
+        Path("0.gz").write_bytes(stream)
+        try:
+            expected = pa.input_stream("0.gz").read()
+        except OSError:
+            with pytest.raises(ValueError, match="damaged or incomplete"):
+                list(decompress_chunks("0.gz", "gzip"))
+        else:
+            assert b"".join(decompress_chunks("0.gz", "gzip")) == expected
+
+
+@pytest.mark.parametrize(
+    "suffix", ["", " ORDER BY ALL LIMIT 30000", " QUALIFY row_number() OVER (PARTITION BY id) = 1"]
+)
+def test_gzip_json_has_its_real_file_name_and_hive_keys(suffix):
+    for index, extension in enumerate([".gz", "", ".gz"]):
+        path = Path(f"a@b/key={index}/0.json{extension}")
+        path.parent.mkdir(parents=True)
+        path.write_bytes(COMPRESSORS[extension](encode_rows("json", range(index * 12_000, (index + 1) * 12_000))))
+    query = f"FROM read_json('a@b/*/*', filename = true){suffix}"
+    assert sorted(run_query(query)) == sorted(duckdb.sql(query).fetchall())

@@ -12,7 +12,7 @@ from fsspec import AbstractFileSystem
 RangeReader = Callable[[int, int], pa.Buffer]
 """Returns the bytes from a start offset up to an end offset."""
 
-_PATH_PREFIX = re.compile(r"partita://\d{8}|partita-csv://[\da-f-]+@")
+_PATH_PREFIX = re.compile(r"partita://\d{8}|partita-(?:csv|gzip)://[\da-f-]+@")
 
 
 class VirtualFile:

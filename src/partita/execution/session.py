@@ -21,6 +21,7 @@ from partita.execution.exchange.reader import TailCache
 from partita.execution.spill import translate_spill_errors
 from partita.execution.spill_file_system import SPILL_DIRECTORY_URL, SpillFileSystem
 from partita.formats.csv.pieces import PieceFileSystem
+from partita.formats.json.gzip_files import GzipFileSystem
 from partita.model.functions import PythonFunction
 from partita.model.plan import Plan
 from partita.udf.arguments import register_variant_check
@@ -61,6 +62,7 @@ class Session:
         self._database.register_filesystem(self.file_system)
         self._csv_pieces = PieceFileSystem(self._stream_errors)
         self._database.register_filesystem(self._csv_pieces)
+        self._database.register_filesystem(GzipFileSystem(self._stream_errors))
         self.object_files = ObjectFileSystem(self._stream_errors)
         self._database.register_filesystem(self.object_files)
 

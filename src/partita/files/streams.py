@@ -33,6 +33,7 @@ class RawStream(io.RawIOBase):
         self.name = path
         self._reader = reader
         self._offset = 0
+        self._pages = memoryview(b"")
 
     def readable(self) -> bool:
         return True
@@ -54,7 +55,9 @@ class RawStream(io.RawIOBase):
         end = min(start + len(buffer), self._reader.version.size_bytes)
         if end <= start:
             return 0
-        pages = memoryview(mmap.mmap(-1, -(-(margin + end - start) // PAGE_BYTES) * PAGE_BYTES))
+        if len(self._pages) < (size := -(-(margin + end - start) // PAGE_BYTES) * PAGE_BYTES):
+            self._pages = memoryview(mmap.mmap(-1, size))
+        pages = self._pages[:size]
         byte_count = self._reader.fill_pages(start, end, pages)
         buffer[:byte_count] = pages[margin : margin + byte_count]
         self._offset += byte_count

@@ -8,6 +8,8 @@ import io
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
+from typing import BinaryIO
 
 import pyarrow as pa
 
@@ -17,6 +19,8 @@ from partita.model.errors import PlanningError
 from partita.model.object_version import ObjectVersion
 
 _CHUNK_BYTES = 1 << 20
+_INFLATER_INPUT_BYTES = 64 << 10
+"""The end of each member copies the remaining input, and a file may have one member for each record."""
 _SIGNATURE_BYTES = 64
 _MAX_LEADING_BAD_FILE_COUNT = 32
 _SIGNATURES = {
@@ -31,20 +35,51 @@ _SIGNATURES = {
 """The first bytes of the files that DuckDB would parse as text, by their description and remedy."""
 
 
-def decompress_chunks(path: str, codec: str, version: ObjectVersion | None = None) -> Iterator[pa.Buffer]:
+def decompress_chunks(
+    path: str, codec: str, version: ObjectVersion | None = None, chunk_bytes: int = _CHUNK_BYTES
+) -> Iterator[pa.Buffer]:
     """Verifies the checksums and the end of the stream. Raises ValueError for damage, and OSError if storage fails."""
     with open_stream(path, version) as file:
         if not file.seek(0, io.SEEK_END):
             raise ValueError(f"it is empty, which no {codec} stream is. Restore the file.")
         file.seek(0)
         try:
+            if codec == "gzip":
+                yield from map(pa.py_buffer, _inflate_chunks(file, chunk_bytes))
+                return
             with pa.input_stream(file, codec, _CHUNK_BYTES) as stream:
-                while chunk := stream.read_buffer(_CHUNK_BYTES):
+                while chunk := stream.read_buffer(chunk_bytes):
                     yield chunk
         except OSError as error:
             if error.errno:
                 raise
             raise ValueError(f"its {codec} stream is damaged or incomplete ({error}). Restore the file.") from error
+
+
+def _inflate_chunks(file: BinaryIO, chunk_bytes: int) -> Iterator[bytes]:
+    """Raises OSError without errno for damage. GzipFile would skip zeros in place of whole members."""
+    from isal import igzip_lib
+
+    blocks = map(io.BytesIO, iter(partial(file.read, _CHUNK_BYTES), b""))
+    inputs = (data for block in blocks for data in iter(partial(block.read, _INFLATER_INPUT_BYTES), b""))
+    data, parts, missing_bytes = b"", [], chunk_bytes
+    # ISA-L cannot continue a member's header in a second input.
+    while data := data + (next(inputs, b"") if len(data) < _INFLATER_INPUT_BYTES else b""):
+        inflater = igzip_lib.IgzipDecompressor(igzip_lib.DECOMP_GZIP)
+        while not inflater.eof:
+            try:
+                parts.append(inflater.decompress(data, min(missing_bytes, 4 * _INFLATER_INPUT_BYTES)))
+            except igzip_lib.IsalError as error:  # type: ignore[misc]
+                raise OSError(str(error)) from error
+            data = next(inputs, b"") if inflater.needs_input and not inflater.eof else b""
+            if not (data or parts[-1] or inflater.eof):
+                raise OSError("truncated compressed stream")
+            if not (missing_bytes := missing_bytes - len(parts[-1])):
+                yield b"".join(parts)
+                parts, missing_bytes = [], chunk_bytes
+        data = inflater.unused_data
+    if missing_bytes < chunk_bytes:
+        yield b"".join(parts)
 
 
 def check_signature(path: str, codec: str | None, version: ObjectVersion | None = None) -> None:

@@ -13,6 +13,7 @@ import pyarrow as pa
 import xxhash
 
 from partita.duckdb_adapter.error_texts import is_storage_fault, shorten_message
+from partita.duckdb_adapter.file_system import restore_paths
 from partita.duckdb_adapter.reader_options import evaluate_option, infer_codec
 from partita.execution.context import TaskContext
 from partita.execution.scan.table_timestamps import check_table_timestamps
@@ -113,5 +114,5 @@ class ContentChecker:
             # The database is invalid now, so every further file would appear to have a defect.
             raise PermanentTaskError(f"DuckDB failed on input file {path}: {shorten_message(error)}") from error
         except duckdb.Error as error:
-            message = shorten_message(error).replace(readable_path, path)
+            message = restore_paths(shorten_message(error)).replace(readable_path, path)
             raise (StorageUnavailableError if is_storage_fault(error) else ValueError)(message) from error

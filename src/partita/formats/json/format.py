@@ -7,12 +7,15 @@ from functools import partial
 from itertools import islice
 
 import duckdb
+from msgspec import structs
 
 from partita.duckdb_adapter.databases import use_threads
+from partita.duckdb_adapter.file_system import restore_paths
 from partita.duckdb_adapter.reader_options import evaluate_option
-from partita.duckdb_adapter.reader_sql import format_type_struct
+from partita.duckdb_adapter.reader_sql import format_type_struct, get_filename_column
 from partita.formats.json.checker import JsonChecker
 from partita.formats.json.dates import pin_date_formats
+from partita.formats.json.gzip_files import PREFIX_PATTERN, format_gzip_url, register_gzip_file_system
 from partita.formats.json.renamed_keys import format_json_reader, pin_renamed_keys
 from partita.formats.json.sample import JsonSample
 from partita.formats.schema import (
@@ -23,8 +26,10 @@ from partita.formats.schema import (
 )
 from partita.formats.text_format import TextFormat, count_sampled_files
 from partita.formats.text_streams import check_any_text_file, get_codec_options, is_text_file
+from partita.ir.quoting import quote_identifier
 from partita.model.errors import UnsupportedQueryError
 from partita.model.plan import RefusedField, Source
+from partita.model.task import FileSplit
 
 _DETECTION_OPTIONS = frozenset(
     {"auto_detect", "convert_strings_to_integers", "field_appearance_threshold", "map_inference_threshold"}
@@ -40,10 +45,27 @@ class JsonFormat(TextFormat):
     ) -> ResolvedSchema:
         file_count = count_sampled_files(connection, options, "maximum_sample_files", 32, len(paths))
         check_any_text_file(paths, evaluate_option(connection, options, "compression", "VARCHAR"))
-        return resolve_readable_files(partial(_pin_schema, connection, options, file_count), paths, file_count)
+        register_gzip_file_system(connection)
+        try:
+            return resolve_readable_files(partial(_pin_schema, connection, options, file_count), paths, file_count)
+        except duckdb.Error as error:
+            raise type(error)(restore_paths(str(error))) from None
 
     def create_checker(self, connection: duckdb.DuckDBPyConnection, source: Source) -> JsonChecker:
         return JsonChecker(connection, source)
+
+    def format_scan(self, source: Source, splits: Sequence[FileSplit], *, numbers_rows: bool) -> str:
+        compression = source.options.get("compression")
+        urls = [format_gzip_url(split.file.path, compression, split.file.version) for split in splits]
+        url_splits = [
+            structs.replace(split, file=structs.replace(split.file, path=url))
+            for split, url in zip(splits, urls, strict=True)
+        ]
+        rows_sql = super().format_scan(source, url_splits, numbers_rows=numbers_rows)
+        if "filename" not in source.options:
+            return rows_sql
+        name = quote_identifier(get_filename_column(source))
+        return f"(SELECT * REPLACE (regexp_replace({name}, '{PREFIX_PATTERN}', '') AS {name}) FROM {rows_sql})"
 
     def _format_reader(self, options: Mapping[str, str], paths: Sequence[str]) -> str:
         return format_json_reader(options, paths)
