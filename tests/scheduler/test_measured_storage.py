@@ -64,7 +64,7 @@ def test_snapshot_measures_the_rate_of_opens(
 @pytest.mark.parametrize(("lookup_seconds", "expected_seconds"), [(0.01, 3), (0.0001, 10_000 / 12_000)])
 def test_slow_commits_raise_the_price_of_a_stage(tmp_path, monkeypatch, lookup_seconds, expected_seconds):
     config = replace(REMOTE_CONFIG, lookup_seconds=lookup_seconds)
-    planner = record_first_planner(tmp_path, monkeypatch, config, 20, 1000, commit_seconds=0.5)
+    planner = record_first_planner(tmp_path, monkeypatch, config, 20, 1000, commit_seconds=0.25)
     stage_cost = MergePlanner(1, 1, 0, planner.capacity, planner.config).stage_cost
     assert stage_cost / planner.config.opens_per_second == pytest.approx(expected_seconds)
 
@@ -91,6 +91,12 @@ def test_deferred_run_costs_the_consumers_nothing(can_defer_run):
     planner = MergePlanner(1e10, 1e10, 1e10, Capacity(1600, TASK_MEMORY_BYTES, 4), HIGH_LATENCY_CONFIG)
     pricer = ScanPricer(planner, planner, builds_run=True, reuses_runs=False, can_defer_run=can_defer_run)
     assert pricer.price_layout(200).is_run_awaited != can_defer_run
+
+
+def test_scan_counts_on_no_merge_level_that_its_consumers_would_decline():
+    planner = MergePlanner(1e10, 1e10, 1e10, Capacity(1600, TASK_MEMORY_BYTES, 4), HIGH_LATENCY_CONFIG)
+    pricer = ScanPricer(planner, planner, builds_run=False, reuses_runs=False)
+    assert pricer.price_layout(200).cost < pricer.price_layout(400).cost
 
 
 def test_slow_server_gets_fewer_files():

@@ -16,8 +16,8 @@ from partita.scheduler.sizing.stage_planner import StagePlanner
 _NOMINAL = SchedulerConfig()
 _NOMINAL_STAGE_SECONDS = _NOMINAL.min_merge_open_count / _NOMINAL.opens_per_second
 _MAX_STAGE_SECONDS = 5.0
-_COMMITS_PER_STAGE = 6
-"""A stage commits its layout, then each task a file and a manifest. The slowest task takes twice as long."""
+_COMMITS_PER_STAGE = 12
+"""A stage commits its layout, then each task a file and a manifest. The slowest task takes four times as long."""
 _MAX_LOOKUPS_PER_COMMIT = 100
 """A longer time was spent waiting for the driver, in a backlog that does not last."""
 _SNAPSHOT_THREAD_COUNT = 32

@@ -33,6 +33,8 @@ _MIN_BUSY_SHARE = 0.75
 """A level's shape is rounded up, and should still fit the slots in one wave."""
 _MERGE_GROUP_COST_FACTOR = 1.25
 """For the copy to local disk, and for the slots that wait for its end."""
+_LEVEL_MARGIN_FACTOR = 3.6
+"""That is the 3 s which StagePlanner requires before it gives a stage more tasks than can read directly."""
 _OWN_OPEN_COST_SHARE = 0.5
 """Of open_cost_bytes. A task with 32 threads needs 4 ms for each file (journal/exchange-pricing.md)."""
 _FILE_COST_SHARE = 1 / 8
@@ -90,6 +92,11 @@ class MergePlanner:
     def stage_cost(self) -> float:
         """The latency of one more serial stage."""
         return self.config.min_merge_open_count * self.capacity.stage_latency_factor
+
+    @cached_property
+    def _level_margin(self) -> float:
+        """What a stage must save by more tasks and their merges."""
+        return _LEVEL_MARGIN_FACTOR * self.config.min_merge_open_count
 
     @cached_property
     def _min_file_weight(self) -> float:
@@ -189,7 +196,8 @@ class MergePlanner:
         return min(
             total_bytes / self._open_cost_bytes * max(slot_count / count, 1)
             + count * self.config.task_cost_open_count
-            + self.choose_levels(file_count, count, count).cost
+            + (levels := self.choose_levels(file_count, count, count)).cost
+            + bool(levels.shapes) * self._level_margin
             for count in self._list_reader_counts(total_bytes)
         )
 
