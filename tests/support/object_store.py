@@ -104,9 +104,9 @@ class Request(NamedTuple):
 @dataclass
 class Fault:
     pattern: str
-    """Searched in "METHOD PATH"."""
+    """Searched in "METHOD PATH RANGE"."""
     action: int | str
-    """An HTTP status that replaces the request, or lose_reply, truncate, pause or ignore_condition."""
+    """An HTTP status that replaces the request, or lose_reply, truncate, pause, ignore_condition or deny_deletion."""
     count: float = 1
     period: int = 1
     """Every period-th matching request has the fault."""
@@ -169,7 +169,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(byte_count := int(self.headers.get("Content-Length", 0)))
         if len(body) < byte_count:
             raise ConnectionAbortedError
-        fault = self.server.take_fault(f"{self.command} {self.path}") or Fault("", "")
+        fault = self.server.take_fault(f"{self.command} {self.path} {self.headers.get('Range', '')}") or Fault("", "")
         fault.reached.set()
         if fault.action == "pause":
             fault.released.wait()
@@ -194,6 +194,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         if isinstance(action, int):  # S3 also quotes the access key in some errors.
             content = f"<Error><Code>{_ERROR_CODES[action]}</Code><AWSAccessKeyId>{ACCESS_KEY}</AWSAccessKeyId></Error>"
             return action, {"content-length": "0"}, b"" if self.command == "HEAD" else content.encode()
+        if action == "deny_deletion":  # DeleteObjects reports the error of each key with status 200.
+            error = re.findall(rb"<Key>.*?</Key>", body)[0] + b"<Code>AccessDenied</Code><Message>Denied</Message>"
+            return 200, {}, b"<DeleteResult><Error>%b</Error></DeleteResult>" % error
         if action == "ignore_condition":
             import obstore
 

@@ -1,6 +1,7 @@
 """Asks DuckDB to parse and bind SQL, without running it."""
 
 import json
+import re
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import AbstractContextManager
 from typing import Any
@@ -154,7 +155,10 @@ class Binder:
         if document.get("error_type", "").lower() == "internal":
             reason = f"DuckDB fails on its unoptimized plan ({document['error_message'][:80]})"
             raise UnsupportedQueryError("This query", reason, "move subqueries out of join conditions")
-        if "'LOGICAL_GET' does not support serialization" in document.get("error_message", ""):
+        # The readers of an s3:// URL were replaced, so only such a function can need httpfs.
+        if re.search(
+            "'LOGICAL_GET' does not support serialization|extension 'httpfs", document.get("error_message", "")
+        ):
             raise UnsupportedQueryError(
                 "A table function such as read_blob, read_text or glob outside SET VARIABLE",
                 "tasks cannot divide its input",

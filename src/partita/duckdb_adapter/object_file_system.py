@@ -17,7 +17,7 @@ from partita.duckdb_adapter.file_system import VirtualFile
 from partita.files.interface import PAGE_BYTES, FileReader
 from partita.files.s3.client import ObjectInfo, read_info
 from partita.files.s3.reader import S3Reader
-from partita.model.errors import InputFileError, PartitaError
+from partita.model.errors import DeniedFileError, InputFileError, PartitaError
 from partita.model.object_version import ObjectVersion
 from partita.model.paths import is_object_url
 
@@ -81,7 +81,8 @@ class ObjectFileSystem(AbstractFileSystem):  # type: ignore[misc]
             text = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) else str(error)
             if self._errors is not None:
                 is_refusal = isinstance(error, FileNotFoundError | PermissionError)
-                self._errors.append(InputFileError(f"cannot read input file {text}") if is_refusal else error)
+                error_type = DeniedFileError if isinstance(error, PermissionError) else InputFileError
+                self._errors.append(error_type(f"cannot read input file {text}") if is_refusal else error)
             raise ObjectReadError(text) from None
 
 

@@ -19,7 +19,7 @@ from partita.execution.stage_query import StageQuery
 from partita.files.interface import VersionMismatchError
 from partita.ir.expressions import format_attribute_prefix
 from partita.ir.quoting import quote_identifier, quote_string
-from partita.model.errors import BadFileError, PartitaError, PermanentTaskError
+from partita.model.errors import BadFileError, DeniedFileError, PartitaError, PermanentTaskError
 from partita.model.plan import (
     ALL_KEYS,
     POSITION_COLUMN,
@@ -34,12 +34,13 @@ from partita.model.plan import (
 from partita.model.task import FileSplit, QueryTask
 
 _QUOTED_VALUE = re.compile(r"""(["'])(.*?)\1""")
+_LOCATED_ERRORS = (BadFileError, DeniedFileError, VersionMismatchError)
 _ATTRIBUTE_NAME = re.compile(r"(?<=column )([a-z0-9_]*)_\d+\b")
 
 
 def diagnose_failure(error: PermanentTaskError, task: QueryTask, plan: Plan, context: TaskContext) -> PartitaError:
     """An error of the query itself keeps its type. A file that cannot be decoded gives a BadFileError."""
-    if isinstance(error, BadFileError | VersionMismatchError):
+    if isinstance(error, _LOCATED_ERRORS):
         return error
     for stage_input in plan.stages[task.stage_index].inputs:
         if isinstance(stage_input, ExchangeInput) or plan.sources[stage_input.source_index].is_replaced_table:
@@ -128,7 +129,7 @@ class _Diagnosis:
                 self.task, partial(search_column, name)
             ):
                 continue
-            if isinstance(error := probe._catch_error(self.task, partial(decode_column, name)), BadFileError):
+            if isinstance(error := probe._catch_error(self.task, partial(decode_column, name)), _LOCATED_ERRORS):
                 raise error
             if error:
                 with open_version(split.file.path, split.file.version, self.context):

@@ -30,6 +30,10 @@ class InputFileError(PermanentTaskError):
     """An input file is missing, changed or corrupt. A faulty mount can give that impression, so retries confirm it."""
 
 
+class DeniedFileError(InputFileError):
+    """Access to an input file is denied. That shows no defect, so a job never skips the file."""
+
+
 class BadFileError(InputFileError):
     """Input files are missing, damaged or do not fit the schema. A job may skip them, up to its max_bad_files."""
 

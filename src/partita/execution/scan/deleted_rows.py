@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from partita.execution.ledger import check_equal
 from partita.formats.scan_sql import ROW_INDEX_BITS
-from partita.model.errors import InputFileError
+from partita.model.errors import DeniedFileError, InputFileError
 from partita.model.ledger import RowSetChecksum
 from partita.model.plan import Source
 from partita.model.task import FileSnapshot, FileSplit
@@ -58,5 +58,6 @@ def _read_deleted_rows(file: FileSnapshot, table_path: str) -> np.ndarray:
     try:
         bitmap = read_deleted_rows(open_tree(table_path), table_path, file.table_file.deletion_vector)
     except (ValueError, FileNotFoundError, PermissionError) as error:
-        raise InputFileError(f"input file {file.table_file.log_path} of {table_path} is unusable: {error}") from error
+        error_type = DeniedFileError if isinstance(error, PermissionError) else InputFileError
+        raise error_type(f"input file {file.table_file.log_path} of {table_path} is unusable: {error}") from error
     return np.frombuffer(bitmap.to_array(), np.int64)

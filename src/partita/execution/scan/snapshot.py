@@ -8,7 +8,7 @@ from partita.execution.parquet.footer import ParquetFooter, fetch_footer
 from partita.execution.read_errors import track_read
 from partita.files.interface import FileReader, VersionMismatchError
 from partita.files.stores import select_store
-from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
+from partita.model.errors import BadFileError, DeniedFileError, InputFileError, StorageUnavailableError
 from partita.model.object_version import ObjectVersion
 from partita.model.task import FileSnapshot
 from partita.sources.defects import MISSING_DEFECT
@@ -63,4 +63,6 @@ def translate_input_errors(path: str, context: TaskContext) -> Iterator[None]:
         if error_type is InputFileError and isinstance(error, FileNotFoundError):
             check_mounted(path)
             raise BadFileError({path: MISSING_DEFECT}) from error
+        if error_type is InputFileError and isinstance(error, PermissionError):
+            error_type = DeniedFileError
         raise error_type(f"input file {path} is unreadable: {error.strerror}") from error

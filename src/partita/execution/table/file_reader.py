@@ -187,7 +187,8 @@ class TableFileReader:
             message = f"the file {file.log_path} of the table {self._storage.directory} is unreadable: {error}"
             if getattr(error, "errno", None) and not isinstance(error, FileNotFoundError | PermissionError):
                 raise StorageUnavailableError(message) from error
-            raise PermanentTaskError(f"{message}. {remedy}") from error
+            is_denied = isinstance(error, PermissionError)
+            raise PermanentTaskError(message if is_denied else f"{message}. {remedy}") from error
 
 
 def _build_unmatched_rows(schema: pa.Schema, row_count: int) -> Iterator[tuple[pa.RecordBatch, int]]:

@@ -12,7 +12,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
-from typing import TYPE_CHECKING, NamedTuple, ParamSpec, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar
 
 from partita.files.interface import VersionMismatchError
 from partita.model.errors import PlanningError
@@ -34,16 +34,23 @@ _CREDENTIAL_VARIABLES = (
     *("AWS_ACCESS_KEY_ID", "AWS_SKIP_SIGNATURE", "AWS_WEB_IDENTITY_TOKEN_FILE"),
     *("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI"),
 )
+_ENDPOINT_VARIABLES = ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
+_ENDPOINT = re.compile(r"https?://(?:[\w.-]+|\[[\da-fA-F:.]+\])(?::(\d+))?(?:/[\w./:-]*)?", re.ASCII)
 _REFUSALS = {
     "Code>NoSuchBucket<": "the bucket does not exist",
-    "code: 40[13] |Code>(Expired|Invalid)Token<": "access is denied. Check the AWS_* variables and the bucket policy",
+    # DeleteObjects states the error code of a key with status 200.
+    r"code: 40[13] |\(code: AccessDenied\)|Code>(Expired|Invalid)Token<": (
+        "access is denied. Check the AWS_* variables and the bucket policy"
+    ),
     "redirect without LOCATION|Code>AuthorizationHeaderMalformed<": "the bucket is in another region. Set AWS_REGION",
     "Code>InvalidObjectState<": "the object is archived. Restore it",
     "empty path segment|illegal character sequence": "a key has an empty component, '.', '..' or a control character",
     "InvalidCertificate": "the server's certificate is not trusted",
 }
 """By a pattern of obstore's message."""
-_CAUSE = re.compile(r"(?<=status code: )\d+|(?<=<Code>)\w+|Connection re\w+|TimedOut|dns error|IncompleteBody")
+_CAUSE = re.compile(
+    r"(?<=status code: )\d+|(?<=<Code>)\w+|(?<=\(code: )\w+|Connection re\w+|TimedOut|dns error|IncompleteBody"
+)
 
 
 class _TruncatedResponseError(OSError):
@@ -94,7 +101,7 @@ def _repeat_after_truncation(function: Callable[_Parameters, _Result]) -> Callab
 
 def get_endpoint() -> str:
     """Returns "" for Amazon S3's default."""
-    return next(filter(None, map(os.environ.get, ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"))), "")
+    return next(filter(None, map(os.environ.get, _ENDPOINT_VARIABLES)), "")
 
 
 def read_info(url: str) -> ObjectInfo:
@@ -217,21 +224,35 @@ def _create_client(bucket: str, process_id: int) -> "S3Store":
         raise PlanningError("s3:// paths need obstore on every node: run pip install 'partita[s3]'") from None
     if _client_process_ids - {process_id}:  # The threads of obstore are gone, so a request would hang.
         raise PlanningError("this process was forked after a request to S3, and can send none. Spawn it instead.")
-    has_credentials = any(map(os.environ.get, _CREDENTIAL_VARIABLES))
-    if not has_credentials and os.environ.get("AWS_EC2_METADATA_DISABLED", "").lower() == "true":
-        raise PlanningError("s3:// paths need AWS_ACCESS_KEY_ID, or AWS_SKIP_SIGNATURE=true for a public bucket")
-    if (endpoint := get_endpoint()) and not re.fullmatch(r"https?://[\w.:\[\]/-]+", endpoint, re.ASCII):
-        raise PlanningError("AWS_ENDPOINT_URL must have the form https://HOST[:PORT] or http://HOST[:PORT]")
+    _check_variables(endpoint := get_endpoint())
+    # These override the environment, of whose endpoint variables obstore would take an empty one or the last one.
+    config: Any = {"conditional_put": "etag"} | ({"aws_endpoint_url_s3": endpoint} if endpoint else {})
     _client_process_ids.add(process_id)
     try:
         return S3Store(
             bucket,
+            config=config,
             client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(seconds=120)},
             # About 6 s of backoff. After that, the scheduler stalls the job and repeats the task.
             retry_config={"max_retries": _MAX_RETRY_COUNT, "backoff": {"max_backoff": timedelta(seconds=3)}},
         )
     except Exception as error:
         raise PlanningError(f"the AWS_* variables are incomplete or invalid ({type(error).__name__})") from None
+
+
+def _check_variables(endpoint: str) -> None:
+    """obstore panics on a value that it cannot put into a URL or a header."""
+    has_credentials = any(map(os.environ.get, _CREDENTIAL_VARIABLES))
+    if not has_credentials and os.environ.get("AWS_EC2_METADATA_DISABLED", "").lower() == "true":
+        raise PlanningError("s3:// paths need AWS_ACCESS_KEY_ID, or AWS_SKIP_SIGNATURE=true for a public bucket")
+    for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_REGION", "AWS_DEFAULT_REGION"):
+        if not os.environ.get(name, "").isprintable():
+            raise PlanningError(f"{name} contains a line break or another control character")
+    match = _ENDPOINT.fullmatch(endpoint)
+    if not (match and int(match[1] or 0) < 1 << 16) and any(name in os.environ for name in _ENDPOINT_VARIABLES):
+        raise PlanningError(
+            "AWS_ENDPOINT_URL must be unset, or have the form https://HOST[:PORT] or http://HOST[:PORT]"
+        )
 
 
 def _convert_info(item: "ObjectMeta") -> ObjectInfo:

@@ -1,0 +1,70 @@
+"""AWS_* variables and bucket policies as users and other programs leave them."""
+
+import pytest
+
+from tests.support.cluster import Cluster, wait_until
+from tests.support.command import run_command, write_pages
+from tests.support.delta import assert_table_equals
+from tests.support.object_store import ACCESS_KEY, CLIENT_ENVIRONMENT, put_object
+
+ENDPOINT = CLIENT_ENVIRONMENT["AWS_ENDPOINT_URL"]
+CLOSED_ENDPOINT = "http://127.0.0.1:24001"
+
+
+@pytest.fixture
+def run_job(tmp_path, url):
+    write_pages(path := tmp_path / "pages.parquet", 0)
+    put_object(f"{url}/pages.parquet", path.read_bytes())
+
+    def run_job(environment, exit_code=0, query=f"FROM '{url}/pages.parquet'"):
+        (script := tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{url}/table' (FORMAT parquet)")
+        arguments = ("run", script, "--slots=1", "--output-format=delta")
+        return run_command(*arguments, environment=environment, cwd=tmp_path, exit_code=exit_code)
+
+    return run_job
+
+
+@pytest.mark.parametrize(
+    "environment",
+    [{"AWS_ENDPOINT": CLOSED_ENDPOINT}, {"AWS_ENDPOINT_URL_S3": ""}, {"AWS_CONDITIONAL_PUT": "disabled"}],
+    ids=lambda environment: next(iter(environment)),
+)
+def test_table_is_committed_conditionally_to_the_checked_server(run_job, tmp_path, url, proxy, environment):
+    run_job(environment)
+    (entry_put,) = (item for item in proxy.requests if item.method == "PUT" and item.path.endswith("0000.json"))
+    assert entry_put.headers["if-none-match"] == "*"
+    assert assert_table_equals(f"{url}/table", f"FROM '{tmp_path}/pages.parquet'")
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("AWS_ACCESS_KEY_ID", f"{ACCESS_KEY}\r"),
+        ("AWS_SESSION_TOKEN", "dummy-token\n"),
+        ("AWS_REGION", "us-east-1\r"),
+        ("AWS_ENDPOINT_URL", f"{ENDPOINT}0"),
+        ("AWS_ENDPOINT_URL", "http://127.0.0.1:port"),
+    ],
+)
+def test_invalid_variable_is_named_without_its_value(run_job, name, value):
+    message = run_job({name: value}, exit_code=3).stderr
+    assert name in message and "dummy" not in message
+
+
+def test_listing_function_in_the_query_is_refused_as_for_a_local_path(run_job, url):
+    assert "outside SET VARIABLE" in run_job({}, exit_code=3, query=f"FROM glob('{url}/*')").stderr
+
+
+def test_denied_deletion_is_no_outage(url, proxy, tmp_path):
+    write_pages(path := tmp_path / "pages.parquet", 0)
+    (script := tmp_path / "job.sql").write_text(f"COPY (FROM '{path}') TO '{url}' (FORMAT parquet)")
+    proxy.add_fault(r"POST .*\?delete", "deny_deletion", float("inf"))
+    arguments = ("run", script, "--output-format=delta", "--overwrite", "--full-refresh")
+    run_command(*arguments, "--slots=1", cwd=tmp_path)
+    with Cluster(tmp_path) as cluster:  # The job cannot remove its ticket.
+        cluster.start_driver()
+        cluster.start_worker()
+        wait_until(cluster.get_status, "the driver is ready")
+        run_command(*arguments, "--storage", cluster.storage.directory)
+    assert "access is denied" in run_command("vacuum", url, "--retention=0", exit_code=2).stderr
+    assert assert_table_equals(url, f"FROM '{path}'")
