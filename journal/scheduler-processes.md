@@ -96,6 +96,8 @@ A standby noticed its timeout only at its next poll. Sleeping until the timeout 
 
 ## Found on the way
 
+- A job whose work always raised restarted its scheduler for ever (19 times in 40 s), and blocked that scheduler's other jobs. The exiting process now counts
+  the crash in the job's directory, and fails the job at the third. A count in the driver would not cover scheduler 0. A kill by a signal names no job, and is not counted.
 - After a takeover, the tasks of a recursion's later iterations appear only once the earlier ones are verified. Nothing adopted their running attempts
   then, so each started a second time. Six runs with groups forced, and a takeover after every attempt or every third, found no other cause.
 - The simulator's leases, with 2,800 schedules, found one crash that had nothing to do with them: a prefetch from mostly empty row groups.

@@ -19,11 +19,13 @@ from benchmarks.full_scale.attempt_log import LoggedAttempt, read_attempts
 from benchmarks.full_scale.refresh_results import build_result_model
 from benchmarks.full_scale.scenarios import Scenario, generate_sample, plan_scaled_job
 from benchmarks.full_scale.workers import LOSS_SIGNAL_NAME, run_workers
+from partita.client.job import JobClient
 from partita.model.job import JobSpec
 from partita.model.plan import PlannedJob
 from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.cleanup import list_discarded_paths
 from partita.storage.interface import is_present
+from partita.storage.job_store import JobStore
 from partita.storage.layout import STATE_DIRECTORY, get_job_directory
 from partita.storage.state.store import StateStore
 from partita.storage.submission import submit_job
@@ -133,8 +135,15 @@ def summarize_job(measurement: Measurement) -> dict[str, Any]:
     return summary | {"serial_seconds": round(serial_seconds, 1)}
 
 
+def _read_stored_statuses(cluster: Cluster, job_ids: set[str]) -> list[JobStatus]:
+    """A driver does not list the jobs whose commit its predecessor decided."""
+    stores = (JobStore(cluster.storage, job_id) for job_id in sorted(job_ids))
+    return [JobClient(cluster.storage, store.read_spec()).read_recorded_status(None) for store in stores]
+
+
 def _run_jobs(cluster: Cluster, scenario: Scenario, unsubmitted_jobs: list[tuple[JobSpec, PlannedJob]]) -> Observations:
     """Returns once all jobs have ended and are cleaned up, or at the timeout. Each request makes a new connection."""
+    job_ids = {spec.job_id for spec, _ in unsubmitted_jobs}
     while unsubmitted_jobs:
         submit_job(cluster.storage, *unsubmitted_jobs.pop())
     seen = Observations()
@@ -157,6 +166,8 @@ def _run_jobs(cluster: Cluster, scenario: Scenario, unsubmitted_jobs: list[tuple
         seen.max_status_seconds = max(seen.max_status_seconds, now - requested_at)
         seen.max_memory_bytes = max(seen.max_memory_bytes, *map(_read_peak_memory, drivers))
         seen.jobs = status.jobs if status else seen.jobs
+        if seen.fault_at and seen.jobs and all(job.state in FINAL_JOB_STATES for job in seen.jobs):
+            seen.jobs = [*seen.jobs, *_read_stored_statuses(cluster, job_ids - {job.job_id for job in seen.jobs})]
         for job in seen.jobs:
             if job.state in FINAL_JOB_STATES and (job.state != "committed" or _is_cleaned_up(cluster, job.job_id)):
                 seen.cleaned_up_at.setdefault(job.job_id, now)

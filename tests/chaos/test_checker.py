@@ -249,3 +249,10 @@ def test_correct_history_passes(name: str) -> None:
 def test_violation_is_reported(name: str) -> None:
     guarantee, events = VIOLATING_HISTORIES[name]
     assert guarantee in {violation.guarantee for violation in check_history(events)}
+
+
+@pytest.mark.parametrize(("remainder_start", "guarantees"), [(5, []), (6, ["F3"]), (None, ["F3"])])
+def test_prefix_covers_only_the_keys_below_its_remainder(remainder_start: int | None, guarantees: list[str]) -> None:
+    prefix = TaskCommit("a", "stage9-00000000-0000000d", 0, "prefix", "prefix", 5, remainder_start)
+    history = [*COMMITTED, prefix, *build_commits("stage9-00000005-0000000d")]
+    assert [violation.guarantee for violation in check_history(history)] == guarantees

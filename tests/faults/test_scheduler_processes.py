@@ -4,12 +4,14 @@ import os
 import signal
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import psutil
 import pytest
 
 from partita.client.job import JobClient
 from partita.model.job import Cancellation
+from partita.storage.submission import generate_job_id
 from tests.faults.test_busy_driver import start_patched_node
 from tests.support.cluster import Cluster, Node, wait_until
 from tests.support.fault_job import SETTINGS, FaultJob
@@ -25,6 +27,28 @@ config.build_config = lambda *items: replace(build_config(*items), min_leased_sl
 leases.choose_scheduler = lambda *_: next(indexes)
 """
 BREAK_PROCESS = "from partita.driver import scheduler_process; scheduler_process.__name__ = 'absent_module'"
+
+CRASH_ON_JOB = """
+from pathlib import Path
+from partita.driver import scheduler_process
+from partita.scheduler import run
+from partita.scheduler.graph import topology
+from partita.storage.job_store import JobStore
+
+def plant_error(owner, name, is_affected):
+    def call(*arguments, function=getattr(owner, name)):
+        if is_affected(Path({path!r}).read_text(), *arguments):
+            raise RuntimeError("planted")
+        return function(*arguments)
+    setattr(owner, name, call)
+
+plant_error(*{{
+    "event": (run.JobRun, "advance", lambda job_id, self: self.spec.job_id == job_id),
+    "computation": (topology, "create_task_sets", lambda job_id, plan, _: job_id and "/other/" not in plan.sink.path),
+    "storage command": (JobStore, "load_saved_work", lambda job_id, self, *_: self.job_id == job_id),
+}}[{location!r}])
+scheduler_process._run_process()
+"""
 
 
 def start_cluster(cluster: Cluster, indexes: tuple[int, ...] = (1,), patch: str = "", **worker_options: str) -> Node:
@@ -126,3 +150,26 @@ def test_small_cluster_starts_no_scheduler_process(cluster: Cluster, job: FaultJ
     cluster.start_worker(2)
     assert cluster.wait_for_job(cluster.submit_script(job.script, SETTINGS)).state == "committed"
     assert driver.list_descendants() == []
+
+
+@pytest.mark.parametrize("location", ["event", "computation", "storage command"])
+def test_job_that_always_crashes_its_scheduler_fails_and_can_be_resumed(
+    cluster: Cluster, job: FaultJob, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, location: str
+) -> None:
+    (tmp_path / "other").mkdir()
+    other_job, marker_path = FaultJob(tmp_path / "other", 1), tmp_path / "crashing-job"
+    (tmp_path / "crashing_scheduler.py").write_text(CRASH_ON_JOB.format(path=str(marker_path), location=location))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    driver = start_cluster(cluster, patch=BREAK_PROCESS.replace("absent_module", "crashing_scheduler"))
+    marker_path.write_text(job_id := generate_job_id())
+    with mock.patch("tests.support.cluster.generate_job_id", return_value=job_id):
+        store = cluster.submit_script(job.script, SETTINGS)
+    other_store = cluster.submit_script(other_job.script, SETTINGS)
+    assert "RuntimeError: planted" in cluster.wait_for_job(store).failure_message
+    assert cluster.wait_for_job(other_store).state == "committed" and not job.output_directory.exists()
+    marker_path.write_text("")
+    JobClient(cluster.storage, store.read_spec()).resume()
+    assert cluster.wait_for_job(store).state == "committed"
+    job.assert_exact_output()
+    other_job.assert_exact_output()
+    assert len(driver.read_log("became the active driver")) == 1

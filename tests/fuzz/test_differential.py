@@ -45,6 +45,7 @@ def test_random_queries_match_duckdb(tmp_path: Path, generator_name: str) -> Non
         pytest.param("joins", 58500976, id="a subquery's error() in a TRY"),
         pytest.param("nesting", 58600010, id="a deferred error in a TRY"),
         pytest.param("parquet", 79102189, id="selected pages in DuckDB with filename"),
+        pytest.param("outputs", 920045, id="a summary below the projection of a fetch"),
     ],
 )
 def test_seed_that_found_a_fault_matches_duckdb(tmp_path: Path, generator_name: str, seed: int) -> None:

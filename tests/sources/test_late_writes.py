@@ -59,9 +59,13 @@ def pages(tmp_path, monkeypatch):
     monkeypatch.setattr(PosixStore, "may_miss_write", lambda *_: True)
     monkeypatch.setattr(late_writes, "MAX_BATCH_SECONDS", 0.25)
     Path("pages").mkdir()
+    write_pages(lambda row_id: row_id // 2)
+
+
+def write_pages(get_key) -> None:
     for index in range(FILE_COUNT):
         ids = range(index * ROW_COUNT, (index + 1) * ROW_COUNT)
-        table = pa.table({"id": ids, "key": [i // 2 for i in ids], "text": [f"{i:0200}" for i in ids]})
+        table = pa.table({"id": ids, "key": list(map(get_key, ids)), "text": [f"{i:0200}" for i in ids]})
         pq.write_table(table, f"pages/{index}.parquet", row_group_size=500)
 
 
@@ -69,23 +73,35 @@ def read_rows(query: str) -> list[tuple]:
     return duckdb.sql(f"FROM ({query}) ORDER BY id").fetchall()
 
 
+@pytest.mark.parametrize("has_unread_files", [False, True])
 @pytest.mark.parametrize("seed", range(6))
-def test_each_file_is_checked_after_the_delay_despite_faults(seed):
-    cluster, checked_times = RecordingCluster(seed, gap_seconds=seed % 2, max_fault_count=4), {}
+def test_each_file_is_checked_after_the_delay_despite_faults(seed, has_unread_files):
+    """A fetch neither opens nor checks a file in which it needs no row."""
+    if has_unread_files:
+        write_pages(lambda row_id: row_id * 7 % 5000)
+    cluster, checked_times, reads = RecordingCluster(seed, gap_seconds=seed % 2, max_fault_count=4), {}, set()
+
+    def record_read(file, byte_count, record_read=parquet_input.ParquetInput._record_read):
+        reads.add((len(cluster.started_tasks) - 1, file.split.file.path))
+        record_read(file, byte_count)
 
     def read_metadata(paths, *arguments, read_metadata=late_writes.read_metadata, **options):
         checked_times.update(dict.fromkeys(paths, cluster.started_tasks[-1][0]))
         return read_metadata(paths, *arguments, **options)
 
-    with mock.patch.object(late_writes, "read_metadata", read_metadata):
+    with (
+        mock.patch.object(late_writes, "read_metadata", read_metadata),
+        mock.patch.object(parquet_input.ParquetInput, "_record_read", record_read),
+    ):
         cluster.run_job(job := cluster.submit_script("on"))
     assert read_rows("FROM 'output/*.parquet'") == read_rows(QUERY) and job.store.read_history().state == "committed"
     fetch_times = {}
-    for started_at, task in cluster.started_tasks:
+    for index, (started_at, task) in enumerate(cluster.started_tasks):
         if isinstance(task, QueryTask) and task.exchange_files:
             for split in (split for splits in task.file_splits.values() for split in splits):
-                fetch_times.setdefault(split.file.path, {}).setdefault(task.key_range, started_at)
-    assert len(fetch_times) == FILE_COUNT
+                if not has_unread_files or (index, split.file.path) in reads:
+                    fetch_times.setdefault(split.file.path, {}).setdefault(task.key_range, started_at)
+    assert len(fetch_times) >= (3 if has_unread_files else FILE_COUNT)
     for path, times in fetch_times.items():
         assert checked_times[path] >= max(times.values()) + late_writes.REPORT_SECONDS
 

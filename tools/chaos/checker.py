@@ -141,6 +141,7 @@ def _check_disjoint_winners(history: History) -> Iterator[str]:
     for commit in history.select_events(TaskCommit):
         if commit.winner_id != SPLIT_WINNER_ID:
             set_name, first_key, last_key, _, part_index, part_count = TASK_ID.fullmatch(commit.task_id).groups()
+            last_key = last_key if commit.remainder_start is None else f"{commit.remainder_start - 1:08x}"
             shares[commit.job_id, set_name].add((first_key, last_key, int(part_index or 0), int(part_count or 1)))
     for task_set, set_shares in shares.items():
         for first, second in itertools.combinations(sorted(set_shares), 2):

@@ -122,6 +122,8 @@ class TaskCommit(msgspec.Struct, frozen=True, tag=True):
     winner_id: str
     """SPLIT_WINNER_ID for a record that splits the task."""
     resolved_at: float
+    remainder_start: int | None = None
+    """Set if the winner committed only the keys below this one."""
 
 
 class UnavailableFile(msgspec.Struct, frozen=True, tag=True):

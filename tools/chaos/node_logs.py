@@ -21,7 +21,8 @@ def read_node_events(log_paths: Sequence[Path]) -> list[Event]:
         if entry["message"] == "executing attempt":
             events.append(Execution(*attempt, dispatch_times.get(entry["attempt_id"])))
         elif entry["message"] == "commit resolved" and entry["outcome"] != "unknown":
-            events.append(TaskCommit(*attempt, entry["winner_attempt_id"] or SPLIT_WINNER_ID, _parse_time(entry)))
+            winner_id = entry["winner_attempt_id"] or SPLIT_WINNER_ID
+            events.append(TaskCommit(*attempt, winner_id, _parse_time(entry), entry.get("remainder_start")))
         elif entry["message"] == "became the active driver":
             events.append(Takeover(entry["epoch"], f"{entry['host']}:{entry['port']}"))
         elif entry["message"] == "injecting fault":

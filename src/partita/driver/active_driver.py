@@ -34,6 +34,7 @@ from partita.driver.activity import ActivityPublisher
 from partita.driver.call_queue import CallQueue
 from partita.driver.computations import ComputationQueue
 from partita.driver.effects import run_storage_command
+from partita.driver.job_crashes import find_job_id, record_crash
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.subprocesses import SubprocessPool
 from partita.model.assignment import Attempt, AttemptFailure
@@ -81,6 +82,8 @@ from partita.storage.reports import write_log
 _TIMER_SECONDS = 0.2
 _KEEPALIVE_SECONDS = 2.0
 """A worker whose messages wait for their turn gets a HeartbeatReply after this long, and at most twice as long."""
+_CRASH_SECONDS = 5.0
+"""The longest that storage may delay the exit after an unexpected error."""
 _MAX_LOGS_PER_JOB = 200
 _MAX_UNSENT_BYTES = 128 << 20
 _SEND_WAIT_SECONDS = 0.005
@@ -141,14 +144,19 @@ class ActiveDriver:
             with contextlib.closing(self._subprocesses):
                 await self._outcome
 
-        await run_until_first_exits(
-            wait_for_error(),
-            *(queue.run() for queue in self._computations.values()),
-            self._fire_timer(),
-            self._send_keepalives(),
-            self._subprocesses.kill_paused_processes(),
-            self.write_probe.watch_writes(self._check_storage_suspect),
-        )
+        try:
+            await run_until_first_exits(
+                wait_for_error(),
+                *(queue.run() for queue in self._computations.values()),
+                self._fire_timer(),
+                self._send_keepalives(),
+                self._subprocesses.kill_paused_processes(),
+                self.write_probe.watch_writes(self._check_storage_suspect),
+            )
+        except Exception as error:
+            if job_id := find_job_id(error):
+                await asyncio.wait([run_in_thread(record_crash, self.storage, job_id, error)], timeout=_CRASH_SECONDS)
+            raise
 
     async def publish_activity(self) -> None:
         with contextlib.closing(self.activity):

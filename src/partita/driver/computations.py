@@ -30,7 +30,7 @@ class ComputationQueue:
         blocked_seconds = 0.0
         while True:
             *_, command = await self._entries.get()
-            started_at, future = time.monotonic(), start_daemon_call(command.function)
+            started_at, future = time.monotonic(), start_daemon_call(_run_computation, command)
             concurrent.futures.wait([future], _EXCLUSIVE_SECONDS)
             blocked_seconds += time.monotonic() - started_at
             if blocked_seconds >= _EXCLUSIVE_SECONDS or not future.done():
@@ -38,3 +38,8 @@ class ComputationQueue:
                 await asyncio.wrap_future(future)
             self._handle_result(Computed(command, future.result()))
             del command, future  # They may hold all of a job's memory.
+
+
+def _run_computation(command: Compute) -> object:
+    """Its frame tells job_crashes.find_job_id whose computation has raised."""
+    return command.function()

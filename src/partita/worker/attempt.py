@@ -230,6 +230,8 @@ def _commit_manifest(store: JobStore, manifest: TaskManifest) -> TaskRecord:
         "outcome": commit.outcome,
         "winner_attempt_id": commit.winner.attempt_id if isinstance(commit.winner, TaskManifest) else None,
     }
+    if isinstance(commit.winner, TaskManifest) and (remainder := commit.winner.result.remainder):
+        fields["remainder_start"] = remainder.key_range.start
     _logger.debug("commit resolved", extra=fields)
     if commit.winner is None:
         raise errors.StorageUnavailableError(f"the outcome of the commit is unknown: {commit.error}")

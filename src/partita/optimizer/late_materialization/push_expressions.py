@@ -21,7 +21,6 @@ from partita.ir.operators import (
     SharedScan,
     UnionAll,
     Window,
-    extend_operator,
     transform_bottom_up,
 )
 from partita.ir.sharing import list_shared_ids, walk_plan
@@ -159,4 +158,7 @@ def _move_into_projection(project: Project, value: Expression, context: PlanCont
         moved = context.define_attribute(project.child, "member", folded) if is_simplified else None
     else:
         moved = (compute_value if is_simplified else _move_into)(project.child, folded, context)
-    return moved and (extend_operator(moved[0], project.definitions), moved[1])
+    if moved is None:
+        return None
+    # The attributes that project omits must stay hidden, because a fetch above it defines them again.
+    return Project(moved[0], tuple(dict.fromkeys([*project.outputs, moved[1]])), project.definitions), moved[1]
