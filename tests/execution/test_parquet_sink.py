@@ -80,6 +80,14 @@ def test_columns_of_both_encoders_share_row_groups(tmp_path):
     assert pq.read_table(tmp_path / "output").num_rows == 20
 
 
+@pytest.mark.parametrize(("options", "expected_row_count"), [("", 2048), (", ROW_GROUP_SIZE 100", 100)])
+def test_row_group_grows_with_the_column_count(tmp_path, monkeypatch, options, expected_row_count):
+    monkeypatch.setattr("partita.model.thresholds.OUTPUT_ROW_GROUP_BYTES", 16 << 10)
+    monkeypatch.setattr("partita.model.thresholds.MIN_OUTPUT_CHUNK_BYTES", 16 << 10)
+    files = copy_rows(tmp_path, ", ".join(f"i + {index} AS c{index}" for index in range(20)), options)
+    assert max(file.row_group(0).num_rows for file in files) == expected_row_count
+
+
 @pytest.mark.parametrize("codec", ["zstd", "snappy", "gzip", "uncompressed", "brotli"])
 def test_compression_is_honoured(tmp_path, codec):
     files = copy_rows(tmp_path, "i", f", COMPRESSION {codec}")

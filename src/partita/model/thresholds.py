@@ -121,6 +121,8 @@ MAX_VALUE_CHECK_RATIO = 1024
 # Outputs
 OUTPUT_FILE_BYTES = 1 << 30
 OUTPUT_ROW_GROUP_BYTES = 32 << 20
+MIN_OUTPUT_CHUNK_BYTES = 96 << 10
+"""A row group of many columns grows until its chunks average this size, because each chunk costs about 0.3 ms."""
 OUTPUT_PAGE_BYTES = 1 << 20
 VIEW_BUFFER_COST_BYTES = 8 << 10
 """For each buffer of its string views, encoding a row group takes as long as copying this many bytes."""

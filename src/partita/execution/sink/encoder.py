@@ -67,9 +67,8 @@ class Encoder:
         max_bytes = context.memory_limit_bytes // 6
         if self._duckdb_columns:  # DuckDB holds a row group as rows, as pages and compressed, beside the stage's query.
             max_bytes = context.budget.duckdb_bytes // 8
-        requested_bytes = options.row_group_size_bytes or (
-            max_bytes if options.row_group_size else thresholds.OUTPUT_ROW_GROUP_BYTES
-        )
+        default_bytes = max(thresholds.OUTPUT_ROW_GROUP_BYTES, len(columns) * thresholds.MIN_OUTPUT_CHUNK_BYTES)
+        requested_bytes = options.row_group_size_bytes or (max_bytes if options.row_group_size else default_bytes)
         self._row_group_bytes = min(requested_bytes, max_bytes)
 
     def cut_row_groups(self, batches: Iterator[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
