@@ -162,7 +162,8 @@ class ObjectTablePublisher(VersionPublisher):
 
     def _read_commit_status(self, table: ObjectTree) -> bool | None:
         """Return whether the version is this commit, or None if the log does not show the version."""
-        has_entry = self._has_own_entry(table)
+        if (has_entry := self._has_own_entry(table)) and self._version and not self._has_previous_entry(table, ""):
+            has_entry = None  # The PUT may have arrived after the table was removed, with the uploaded files.
         if (is_checkpointed := self._read_checkpointed_status(table)) is None:
             return has_entry
         if has_entry and not is_checkpointed:  # A late PUT took a name that log cleanup had freed.

@@ -94,11 +94,13 @@ class VersionPublisher:
         if self._version == 0:
             if _has_other_files(storage, table_path):
                 raise PlanningError("the path now holds files that are not a Delta table")
-            return
+        elif not self._has_previous_entry(storage, table_path):
+            raise PlanningError(_REMOVAL_REASON)
+
+    def _has_previous_entry(self, storage: FileTree, table_path: str) -> bool:
         with suppress(FileNotFoundError):
-            if log.read_entry_hash(storage, table_path, self._version - 1) == self._intent.previous_entry_hash:
-                return
-        raise PlanningError(_REMOVAL_REASON)
+            return log.read_entry_hash(storage, table_path, self._version - 1) == self._intent.previous_entry_hash
+        return False
 
     def _has_own_entry(self, table: FileTree) -> bool | None:
         """Return None if the version has no entry."""
