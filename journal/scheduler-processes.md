@@ -75,6 +75,8 @@ The last tasks' size was kept: it costs a third fewer tasks and files. The other
 | 300 jobs of 2,000 files on 2,000 × 64 slots | Stopped after 90 s with 8 to 76% busy by `status`. The schedulers got a quarter of a core each, so it measured the machine. The first status took 3.9 s. |
 | 300 jobs of 250 files on 2,000 × 16 slots, tasks of 4 s, and the driver killed at peak load | The new driver listed 297 jobs as committed, and none as unfinished; the other three were not checked. The first status came after 13.8 s, and the slots were nearly idle for 15 s. 10 connections closed, which lost 199 of 179,000 attempts; their cause was not found. |
 
+A run of 120 jobs showed that a new driver does not list a job whose commit its predecessor decided. The benchmark now reads such jobs from storage.
+
 A takeover passes every worker's storage proof and handshake through the driver's one thread, which also starts the processes and places all jobs.
 Planning these runs showed that jobs under 64 GiB all went to one scheduler. One with 16 jobs now gets no more of them.
 

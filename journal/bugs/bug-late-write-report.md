@@ -26,6 +26,9 @@ that check, unless the version is weak. **Wrong guess: that this would restore t
 takes two lookups and those of expired parents, where a descriptor takes one request. An executor therefore collects 64 files, or waits 10 s, and one
 listing answers for them. That gave 15.8 and 16.2, in overloaded runs of 85 and 105 s, where idle nodes add about one.
 
+The files of an output have weak versions. One that was restored with its modification time after a failed check passed that check in the resumed job,
+which committed the overwritten rows. On such a store, `resume` therefore reads a file again if its change time differs from the snapshot's.
+
 A retained run is published only after the check set, because a job that reuses it reads no file and so would check none.
 
 No wait covers a writer's mount that is paused or killed within that second. That breaks a

@@ -12,6 +12,8 @@ from tools.chaos import workload
 
 SITE_CUSTOMIZATION = "from partita.model import thresholds; thresholds.VALUE_CHECK_BYTES = 1"
 """Samples like a large job. Otherwise each job's value check reads the whole input again, bypassing the read cache."""
+OMIT_CHECKS = "; from partita.files.posix.store import PosixStore; PosixStore.may_miss_write = lambda *_: False"
+"""As on a store that reports writes at once. The failing job then always retains its run."""
 
 
 def run_concurrent_jobs(cluster: MooseFsCluster, tmp_path: Path) -> tuple[list[dict], float]:
@@ -38,15 +40,17 @@ def run_concurrent_jobs(cluster: MooseFsCluster, tmp_path: Path) -> tuple[list[d
     return reports, sum(report["input_bytes"] for report in reports) / input_bytes
 
 
+@pytest.mark.parametrize("has_checks", [False, True])
 @pytest.mark.parametrize("crawl_directory", [(96, 500)], indirect=True)
 def test_three_jobs_share_their_reads_while_a_fourth_fails(
-    cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_checks: bool
 ) -> None:
-    (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
+    (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION + ("" if has_checks else OMIT_CHECKS))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     reports, read_ratio = run_concurrent_jobs(cluster, tmp_path)
     # A job that fails before the check of its last reads retains no run, so one of the others then scans again.
     is_retained = all(stage["state"] == "complete" for stage in reports[0]["stages"] if stage["name"] == "stage0-check")
+    assert is_retained or has_checks
     stages = [stage for report in reports[not is_retained :] for stage in report["stages"] if stage["name"] == "stage0"]
     assert sum(stage["input_row_count"] > 0 for stage in stages) == 1
     # The ratio is about 1.35. It is 1.7 if tasks ignore which worker holds their input, and 3.1 without a cache.

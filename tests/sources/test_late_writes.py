@@ -165,3 +165,38 @@ def test_run_is_retained_only_after_the_checks_have_passed():
     job.resume()
     cluster.run_job(job)
     assert cluster.observations["PublishRun"]
+
+
+def test_resumed_job_reads_an_output_again_that_was_restored_after_a_failed_check():
+    """The files of an output have weak versions, which a restored modification time satisfies again."""
+    cluster = RecordingCluster()
+    cluster.config = SchedulerConfig()
+    query = "SELECT id, md5(id::VARCHAR) AS text FROM 'pages/0.parquet'"
+    cluster.run_request(
+        JobRequest(f"COPY ({query}) TO 'input' (FORMAT parquet, COMPRESSION uncompressed)", JobSettings())
+    )
+    (path,) = Path("input").glob("*.parquet")
+    content, status, expected_rows = path.read_bytes(), path.stat(), read_rows(query)
+    assert content.count(text := expected_rows[7][1].encode()) == 1
+
+    def write_input(content: bytes) -> None:
+        path.write_bytes(content)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+    def overwrite_input(task) -> None:
+        if isinstance(task, QueryTask):
+            write_input(content.replace(text, text[::-1]))
+        elif isinstance(task, CheckTask):
+            os.utime(path)  # The late report of the write.
+
+    cluster.before_attempt = overwrite_input
+    job = cluster.submit_request(
+        JobRequest("COPY (FROM 'input/*.parquet') TO 'output' (FORMAT parquet)", JobSettings())
+    )
+    with pytest.raises(PermanentTaskError, match="changed after the job started"):
+        cluster.run_job(job)
+    cluster.before_attempt = lambda task: None
+    write_input(content)
+    job.resume()
+    cluster.run_job(job)
+    assert read_rows("FROM 'output/*.parquet'") == expected_rows

@@ -236,7 +236,11 @@ class JobClient:
         from partita.sources.changes import find_replaced_files  # Imports DuckDB, which other commands do not need.
 
         job = PlannedJob(self.store.read_plan(), tuple(map(tuple, self.store.read_listings())))
-        return find_replaced_files(job, self.spec.script, self._read_snapshots)
+        history = self.store.read_history()
+        has_failed, known_paths = history.state == "failed", history.get_run_options(self.spec).replaced_files
+        return find_replaced_files(
+            job, self.spec.script, self._read_snapshots, lambda path: has_failed or path in known_paths
+        )
 
     def check_input_was_read(self, history: JobHistory) -> None:
         """Raises NewInputError if there are unread_paths. history must be that of the committed job."""
@@ -268,7 +272,8 @@ class JobClient:
         )
 
     def _read_snapshots(self) -> Iterator[FileSnapshot]:
-        for record in self.store.load_saved_work().task_records:
+        has_directory = is_present(self.storage, self.store.job_directory)
+        for record in self.store.load_saved_work().task_records if has_directory else ():
             yield from record.result.snapshots if isinstance(record, TaskManifest) else ()
 
     def _check_owner(self, command: str, force: bool) -> None:

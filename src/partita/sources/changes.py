@@ -10,9 +10,11 @@ from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.script import parse_script
 from partita.files.interface import ObjectMetadata
 from partita.files.parallel import run_parallel
+from partita.files.stores import select_store
 from partita.files.streams import open_stream
 from partita.model.errors import PlanningError
 from partita.model.object_version import ObjectVersion
+from partita.model.paths import is_object_url
 from partita.model.plan import InputFile, PlannedJob, Source
 from partita.model.task import FileSnapshot
 from partita.sources.resolve import resolve_source
@@ -21,6 +23,7 @@ from partita.storage.delta.log import list_versions
 from partita.storage.interface import translate_storage_errors
 from partita.storage.trees import open_tree
 
+PathFilter = Callable[[str], bool]
 _TRAILER_BYTES = 8
 """A Parquet file ends with the length of its metadata and a magic number."""
 
@@ -34,16 +37,19 @@ class ChangedInputError(PlanningError):
 
 @translate_storage_errors()
 def find_replaced_files(
-    job: PlannedJob, script_text: str, read_snapshots: Callable[[], Iterable[FileSnapshot]]
+    job: PlannedJob, script_text: str, read_snapshots: Callable[[], Iterable[FileSnapshot]], is_suspect: PathFilter
 ) -> dict[str, ObjectVersion]:
     """Returns the current version of each listed file that has another one. Tasks report those that are missing.
 
-    read_snapshots returns those that the job has committed, the latest last.
+    read_snapshots returns those that the job has committed, the latest last. is_suspect selects the files for which
+    a weak version is not enough, because the check of a saved task's last reads may have failed.
     """
     sources = [item for item in zip(job.plan.sources, job.listings, strict=True) if not item[0].is_replaced_table]
     changes: dict[str, ObjectMetadata] = {}
     for source, listing in sources:
         changes |= _read_changed_files(source, listing, job.plan.watermark_ns)
+    weak_paths = {file.path for _, listing in sources for file in listing if _has_weak_version(file)}
+    changes |= _find_restored_files(sorted(filter(is_suspect, weak_paths - changes.keys())), read_snapshots)
     if not changes:
         return {}
     try:
@@ -86,6 +92,23 @@ def _read_changed_files(source: Source, listing: Sequence[InputFile], watermark_
         if (table_file := files[path].table_file) and table_file.size_bytes != item.version.size_bytes:
             raise ChangedInputError(path, "the log of its table states another size")
     return changed_files
+
+
+def _has_weak_version(file: InputFile) -> bool:
+    return file.planned_version == file.planned_version.weaken() if file.planned_version else bool(file.footer_hash)
+
+
+def _find_restored_files(
+    paths: Iterable[str], read_snapshots: Callable[[], Iterable[FileSnapshot]]
+) -> dict[str, ObjectMetadata]:
+    """Returns the files with another change time than in a snapshot, on a store that reports writes late."""
+    metadata = read_metadata([path for path in paths if not is_object_url(path)], skips_missing=True)
+    metadata = {path: item for path, item in metadata.items() if select_store(path).may_miss_write(path, item.version)}
+    return {
+        snapshot.path: item
+        for snapshot in (read_snapshots() if metadata else ())
+        if (item := metadata.get(snapshot.path)) and snapshot.strong_token not in ("", item.version.token)
+    }
 
 
 def _is_unwritten(file: InputFile, snapshot: FileSnapshot | None, current: ObjectMetadata) -> bool:
