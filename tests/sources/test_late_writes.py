@@ -177,7 +177,8 @@ def test_resumed_job_reads_an_output_again_that_was_restored_after_a_failed_chec
     )
     (path,) = Path("input").glob("*.parquet")
     content, status, expected_rows = path.read_bytes(), path.stat(), read_rows(query)
-    assert content.count(text := expected_rows[7][1].encode()) == 1
+    text = expected_rows[7][1].encode()
+    assert content.count(text) == 1
 
     def write_input(content: bytes) -> None:
         path.write_bytes(content)
