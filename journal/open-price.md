@@ -22,8 +22,8 @@ run time of the job's finished scan tasks, less their CPU time and their wait fo
 | The waits of all tasks | Tasks that wait for opens would lower the price of opens, and get more of them. Not built. |
 | **The waits of scans without Python functions** | 68 MiB if storage keeps up, and 5.3 MiB at 24 GB/s |
 
-The 12,000 opens a second remain a constant, from [one MooseFS master](exchange-pricing.md). One client cannot saturate a
-metadata server, so the driver cannot measure that rate. Fixed tasks use nominal slots and no measurement.
+The 12,000 opens a second are from [one MooseFS master](exchange-pricing.md). They were a constant at first, and are now the
+limit of a [measured rate](#measuring-the-storage). Fixed tasks use nominal slots and no measurement.
 
 A stage whose opens would leave slots idle now also prices one task per slot, with its merge levels. The producers' limit of
 32,768 tasks is rounded up to whole waves of decreasing size.
@@ -41,3 +41,49 @@ Commit **a641af26** (5b71407b with its dependent files) has repriced levels with
 | Second night, repriced | 1.17 | 13.8 | 2.4 | 11.8 |
 
 The synthetic tasks hardly wait, so the planner priced fast storage. On real disks it would choose fewer levels than these rows assume.
+
+## Measuring the storage
+
+[On 400 machines](time-breakdown.md), 10 GB of keys took 39.5 s in five serial stages. The same work needs about 550 CPU seconds. The causes, from the code and the traces:
+
+- The rate of opens and the latency of a stage (0.8 s) were constants. A stage with almost no work took 3.5 s there.
+- The scans' fixed waits for fsync counted as a limit of bandwidth, which made bytes look costly and more tasks look useful.
+- Only groups were priced. The count of ordinary scan tasks, and of a run's, followed `tail_task_bytes`, which grows with the latency and the slots.
+- The pricing assumed that consumers wait for the retained run.
+
+| Question | Options | Why |
+|---|---|---|
+| The rate of opens | **The waits of the snapshot tasks beyond their round trips**; a probe by the driver; the first stage that reads an exchange | The snapshot is a burst of opens from many machines before any layout is chosen. One client cannot saturate a server, and the first reader comes too late. Neither was built. |
+| The latency of a stage | **12 commits of a snapshot task, of at most 100 lookups each**; the same without that limit | Without it, a driver's backlog counted as latency: the refresh of 200 TB dropped two levels, and made 0.82 million opens instead of 0.64. |
+| The tasks of a scan | **The cheapest of the halved slot counts, the default and the groups**, with the consumers' time | A task's own opens count too, so few tasks are not free. |
+| The first run | Before the consumers; beside them; **after the tasks of a short fetch**, if the scan leaves slots idle | See below. At 200 TB the consumers need the merge as their level, so they still wait for it. |
+
+`benchmarks.full_scale --scenarios slow-storage`, first night: the real scheduler, 400 synthetic workers of 4 slots, 176 GB, lookups of 4 ms, fsyncs of 0.5 s, and a
+metadata server of limited rate. **These are a model's seconds**, on three cores of a machine with a load near 100. Runs of two versions overlapped or alternated.
+
+| Version | Opens a second | Until the fetch starts, s | Until the last task ends, s | Opens, thousands |
+|---|---|---|---|---|
+| Before | 8,000 | 21.7, 23.6, 24.3, 25.0, 26.0 | 30.7, 33.1, 33.8, 34.5, 36.9 | 75 to 84 |
+| Now | 8,000 | 18.5, 18.9, 19.0 | 32.3, 32.7, 33.2 | 75 to 79 |
+| Now, with the run beside the consumers | 8,000 | 21.7, 22.5, 23.7 | 31.3, 32.1, 32.1 | 79 |
+| Before | 2,000 | 56.5, 57.2, 58.1 | 73.5, 73.2, 74.5 | 84 |
+| Now | 2,000 | 25.4, 25.9, 28.3 | 49.5, 49.5, 51.3 | 35 to 36 |
+| Now, with the run beside the consumers | 2,000 | 31.1 | 48.0 | 35 |
+| Now, with a constant rate | 2,000 | 32.9 | 65.1 | 75 |
+| Now, without groups | 2,000 | 26.9, 28.3 | 49.7, 50.3 | 34 to 35 |
+
+- **At 8,000 opens a second the job is no faster in this model.** The earlier version chose 100 scan groups here and did not wait for the run, so the model
+  does not reproduce the real run's five stages.
+- **Deferring the run costs about 1 s if the fetch takes 8 s**, because the run then ends last. It starts the fetch 3 to 5 s earlier, which is a gain only if the fetch has a longer tail, as the real
+  one of 53 s had. With a fetch of 50 s, an intermediate version took 75.2 and 75.7 s against 76.3 and 77.3. If real machines show no gain, remove `defers_run`.
+- **200 TB has the same layouts**: 2.70 million opens and 33.5 TB, and 0.64 million and 13.0 TB on the second night (at 06066c55). Busy slots were not measured again, because the machine was overloaded.
+- With real rows on a local MooseFS with round trips of 5 ms and 24 slots, both versions chose the same task counts and wrote the right rows, in 61 and 65 s (one run each). One run was deferred.
+
+**Wrong guesses.** I first charged a deferred run's opens to the consumers, which then waited for it (23.5 s until the fetch). Then the scan counted on a merge level that its
+consumers declined for their margin of 3 s: 394 scan tasks, and 38 s for the job, which was worse than before.
+
+**Scan groups stay, for large clusters only.** They have won no real run, and tie with ordinary tasks in the model above. They are now priced with a wait for the slowest worker,
+and were chosen for 10 GB only with the slow server. Their case is 200 TB on workers of 32 slots, where they halve the exchange traffic in [a model](exchange-groups.md). No real run has had such workers or such data.
+
+**What stands in the way.** The three remaining stages each take 3.5 to 10 s, of which about 2.5 s are the slowest task's fsyncs in this model, and a task opens all files before it computes.
+A job of under 1,000 files measures no rate, and a server that is faster than 12,000 opens a second gains nothing.

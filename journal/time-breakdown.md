@@ -144,7 +144,9 @@ Not run, because each run took three times as long as on the small cluster: a se
 
 No limit at this size: the driver (a fifth of a core, and 10 ms for a dispatch round trip), the workers' processors, and the disks.
 
-Not explained: the default run reported 97.6 GB of input, and the others 178.8. The network carried all of it, so prefetched bytes probably went uncounted.
+Items 5 to 7 led to [measuring the storage](open-price.md#measuring-the-storage).
+
+The default run reported 97.6 GB of input, and the others 178.8. A task counted prefetched bytes only if its range equalled the predicted one, and most tasks of that run lacked about 50 MB. Any overlap now counts.
 
 ## Smaller clusters
 
