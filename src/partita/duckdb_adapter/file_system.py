@@ -6,6 +6,7 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 from typing import Any
 
+import duckdb
 import pyarrow as pa
 from fsspec import AbstractFileSystem
 
@@ -39,14 +40,35 @@ class VirtualFile:
         pass
 
 
-class VirtualFileSystem(AbstractFileSystem):  # type: ignore[misc]
-    protocol = "partita"
+class PythonFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """The base of the file systems that Partita registers with DuckDB."""
+
     cachable = False
 
-    def __init__(self, errors: list[Exception]) -> None:
-        """errors receives the exceptions of reads, which DuckDB reports only as text."""
+    def __init__(self, errors: list[Exception] | None = None) -> None:
+        """errors receives the exceptions of storage and of changed files, which DuckDB reports only as text."""
         super().__init__()
         self._errors = errors
+
+    @classmethod
+    def register_once(cls, connection: duckdb.DuckDBPyConnection) -> None:
+        """Does nothing if the connection's database has a file system for cls.protocol."""
+        if not connection.filesystem_is_registered(cls.protocol):
+            connection.register_filesystem(cls())
+
+    def modified(self, path: str) -> datetime:
+        return datetime.now(UTC)
+
+    def _record_error(self, error: Exception) -> None:
+        if self._errors is not None:
+            self._errors.append(error)
+
+
+class VirtualFileSystem(PythonFileSystem):
+    protocol = "partita"
+
+    def __init__(self, errors: list[Exception]) -> None:
+        super().__init__(errors)
         self._files: dict[str, tuple[RangeReader, int]] = {}
 
     def add_file(self, path: str, read_range: RangeReader, size_bytes: int) -> str:
@@ -56,7 +78,7 @@ class VirtualFileSystem(AbstractFileSystem):  # type: ignore[misc]
             try:
                 return read_range(start, end)
             except Exception as error:
-                self._errors.append(error)
+                self._record_error(error)
                 raise
 
         virtual_path = f"{self.protocol}://{len(self._files):08}{path}"
@@ -71,9 +93,6 @@ class VirtualFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def size(self, path: str) -> int:
         return self._files[path][1]
-
-    def modified(self, path: str) -> datetime:
-        return datetime.now(UTC)
 
 
 def restore_paths(message: str) -> str:

@@ -10,10 +10,9 @@ from weakref import WeakKeyDictionary
 
 import duckdb
 import pyarrow as pa
-from fsspec import AbstractFileSystem
 
 from partita.duckdb_adapter.error_texts import ObjectReadError
-from partita.duckdb_adapter.file_system import VirtualFile
+from partita.duckdb_adapter.file_system import PythonFileSystem, VirtualFile
 from partita.files.interface import PAGE_BYTES, FileReader
 from partita.files.s3.client import ObjectInfo, read_info
 from partita.files.s3.reader import S3Reader
@@ -22,14 +21,11 @@ from partita.model.object_version import ObjectVersion
 from partita.model.paths import is_object_url
 
 
-class ObjectFileSystem(AbstractFileSystem):  # type: ignore[misc]
+class ObjectFileSystem(PythonFileSystem):
     protocol = "s3"
-    cachable = False
 
     def __init__(self, errors: list[Exception] | None = None) -> None:
-        """errors receives the exceptions of reads, which DuckDB reports only as text."""
-        super().__init__()
-        self._errors = errors
+        super().__init__(errors)
         self._infos: dict[str, ObjectInfo] = {}
 
     def pin_version(self, path: str, version: ObjectVersion, modified_at: int = 0) -> None:
@@ -79,10 +75,9 @@ class ObjectFileSystem(AbstractFileSystem):  # type: ignore[misc]
             yield
         except (OSError, PartitaError) as error:
             text = f"{error.filename}: {error.strerror}" if isinstance(error, OSError) else str(error)
-            if self._errors is not None:
-                is_refusal = isinstance(error, FileNotFoundError | PermissionError)
-                error_type = DeniedFileError if isinstance(error, PermissionError) else InputFileError
-                self._errors.append(error_type(f"cannot read input file {text}") if is_refusal else error)
+            is_refusal = isinstance(error, FileNotFoundError | PermissionError)
+            error_type = DeniedFileError if isinstance(error, PermissionError) else InputFileError
+            self._record_error(error_type(f"cannot read input file {text}") if is_refusal else error)
             raise ObjectReadError(text) from None
 
 

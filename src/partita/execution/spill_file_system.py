@@ -10,13 +10,12 @@ import threading
 import uuid
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
-from datetime import UTC, datetime
 from pathlib import Path
 
 import pyarrow as pa
 import xxhash
-from fsspec import AbstractFileSystem
 
+from partita.duckdb_adapter.file_system import PythonFileSystem
 from partita.execution.spill import translate_spill_errors
 from partita.model.errors import LocalDiskError
 
@@ -125,17 +124,15 @@ class ChecksummedFile:
             self._file.close()
 
 
-class SpillFileSystem(AbstractFileSystem):  # type: ignore[misc]
+class SpillFileSystem(PythonFileSystem):
     """DuckDB closes, truncates and removes files in destructors, where an exception would abort the process."""
 
     protocol = _PROTOCOL
-    cachable = False
 
     def __init__(self, spill_directory: Path, errors: list[Exception]) -> None:
         """errors receives each LocalDiskError, which DuckDB reports only as text."""
-        super().__init__()
+        super().__init__(errors)
         self._directory = spill_directory
-        self._errors = errors
         self._files: dict[str, _Extents] = {}
 
     @contextmanager
@@ -144,7 +141,7 @@ class SpillFileSystem(AbstractFileSystem):  # type: ignore[misc]
             with translate_spill_errors(self._directory):
                 yield
         except (LocalDiskError, MemoryError) as error:
-            self._errors.append(error)
+            self._record_error(error)
             raise
 
     def open(self, url: str, mode: str) -> ChecksummedFile:
@@ -158,9 +155,6 @@ class SpillFileSystem(AbstractFileSystem):  # type: ignore[misc]
         with closing(self.open(url, "rb")) as file:
             content.writelines(file.read_chunks(self.size(url)))
         return content.getvalue()
-
-    def modified(self, url: str) -> datetime:
-        return datetime.now(UTC)
 
     def isfile(self, url: str) -> bool:
         return url in self._files

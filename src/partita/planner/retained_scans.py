@@ -4,9 +4,9 @@ from partita.ir.context import PlanContext
 from partita.ir.members import list_member_branches
 from partita.ir.operators import Fetch, Operator, Scan, Shuffle, walk_operators
 from partita.ir.sharing import isolate_shared_subplans, walk_plan
-from partita.model import thresholds
 from partita.optimizer.distribution.exchanges import insert_all_exchanges
 from partita.optimizer.incremental.derivations import isolate_derivations
+from partita.optimizer.late_materialization.lineage import has_wide_attribute
 from partita.physical.retention import find_retained_derivation
 
 
@@ -18,7 +18,7 @@ def insert_retainable_exchanges(root: Operator, context: PlanContext) -> Operato
     nodes = list(walk_plan(root, context))
     scans, is_fetched = [node for node in nodes if isinstance(node, Scan)], any(isinstance(n, Fetch) for n in nodes)
     is_supported = not list_member_branches(root) and not any(scan.bucket_keys for scan in scans)
-    if is_fetched and is_supported and any(map(_is_wide, scans)):
+    if is_fetched and is_supported and any(map(has_wide_attribute, scans)):
         with isolate_shared_subplans(context):
             plain_count = _count_retained_wide_scans(insert_all_exchanges(root, context), context)
         with isolate_shared_subplans(context):
@@ -31,8 +31,5 @@ def insert_retainable_exchanges(root: Operator, context: PlanContext) -> Operato
 def _count_retained_wide_scans(root: Operator, context: PlanContext) -> int:
     shuffles = (node for node in walk_plan(root, context) if isinstance(node, Shuffle))
     retained = (shuffle for shuffle in shuffles if find_retained_derivation(shuffle, context))
-    return sum(isinstance(node, Scan) and _is_wide(node) for shuffle in retained for node in walk_operators(shuffle))
-
-
-def _is_wide(scan: Scan) -> bool:
-    return any(attribute.width >= thresholds.WIDE_VALUE_BYTES for attribute in scan.outputs)
+    nodes = (node for shuffle in retained for node in walk_operators(shuffle))
+    return sum(isinstance(node, Scan) and has_wide_attribute(node) for node in nodes)

@@ -1,4 +1,4 @@
-"""Limits and thresholds of the scheduler. docs/internals/scheduling.md explains them."""
+"""Limits and thresholds of the scheduler. See docs/internals/scheduling.md, and the journal entries that it links."""
 
 from partita.model.memory import MAX_TASK_BYTES
 from partita.model.record import Record

@@ -10,7 +10,7 @@ import duckdb
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.error_texts import parse_conversion_error
 from partita.duckdb_adapter.object_file_system import register_object_file_system
-from partita.formats.csv.pieces import register_piece_file_system
+from partita.formats.csv.pieces import PieceFileSystem
 from partita.formats.registry import format_reader_call
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.plan import ExchangeInput, InputFile, Plan, Source
@@ -28,7 +28,7 @@ def describe_value_origin(
         return ""
     value, listings = quote_string(text), read_listings()
     with borrow_database(is_reusable=False) as connection:
-        register_piece_file_system(connection)
+        PieceFileSystem.register_once(connection)
         register_object_file_system(connection)
         connection.execute(f"SET memory_limit = '{memory_limit_bytes // 4} bytes'")
         timer, deadline = threading.Timer(_TIMEOUT_SECONDS, connection.interrupt), time.monotonic() + _TIMEOUT_SECONDS

@@ -14,7 +14,7 @@ from partita.formats.csv.dialect import Dialect, format_dialect_options, parse_d
 from partita.formats.csv.headers import is_evident_header, may_be_numbered_header
 from partita.formats.csv.layout import Head, check_delimiter, check_header_line, find_layout, find_table
 from partita.formats.csv.options import StatedOptions
-from partita.formats.csv.pieces import format_piece_call, register_piece_file_system
+from partita.formats.csv.pieces import PieceFileSystem, format_piece_call
 from partita.formats.csv.quoting import check_quoting, may_have_other_quoting
 from partita.formats.csv.reader import CsvReader
 from partita.formats.csv.sniffer import FORMAT_OPTIONS, list_typed_names
@@ -38,7 +38,7 @@ class CsvChecker(DriftChecker):
 
     def __init__(self, connection: duckdb.DuckDBPyConnection, source: Source) -> None:
         super().__init__(connection, source)
-        register_piece_file_system(connection)
+        PieceFileSystem.register_once(connection)
         self._dialect = parse_dialect_options(source.options)
         self._pinned = pinned = StatedOptions(connection, source.options)
         self._text_columns = [Column(name, "VARCHAR") for name in pinned.names]

@@ -9,7 +9,7 @@ from partita.formats.csv.checker import CsvChecker
 from partita.formats.csv.detection import check_unnamed_header
 from partita.formats.csv.dialect import parse_dialect_options
 from partita.formats.csv.options import StatedOptions
-from partita.formats.csv.pieces import format_piece_call, format_version_option, register_piece_file_system
+from partita.formats.csv.pieces import PieceFileSystem, format_piece_call, format_version_option
 from partita.formats.csv.resolution import resolve_csv_schema
 from partita.formats.schema import ResolvedSchema
 from partita.formats.text_format import TextFormat
@@ -27,7 +27,7 @@ class CsvFormat(TextFormat):
     def resolve_schema(
         self, connection: duckdb.DuckDBPyConnection, paths: Sequence[str], options: Mapping[str, str]
     ) -> ResolvedSchema:
-        register_piece_file_system(connection)
+        PieceFileSystem.register_once(connection)
         return resolve_csv_schema(StatedOptions(connection, options), paths)
 
     def create_checker(self, connection: duckdb.DuckDBPyConnection, source: Source) -> CsvChecker:

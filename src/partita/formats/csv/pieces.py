@@ -12,14 +12,12 @@ from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import UTC, datetime
 from typing import Any
 
-import duckdb
 import msgspec
 import xxhash
-from fsspec import AbstractFileSystem
 
+from partita.duckdb_adapter.file_system import PythonFileSystem
 from partita.duckdb_adapter.reader_options import infer_codec
 from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
 from partita.formats.csv.chunks import CHUNK_BYTES, count_chunks
@@ -99,16 +97,13 @@ class _OpenFile:
     content: bytes = b""
 
 
-class PieceFileSystem(AbstractFileSystem):  # type: ignore[misc]
+class PieceFileSystem(PythonFileSystem):
     """A piece starts with a line to skip, from which DuckDB takes the line end. Reading in order is fastest."""
 
     protocol = _PROTOCOL
-    cachable = False
 
     def __init__(self, errors: list[Exception] | None = None) -> None:
-        """errors receives the faults of storage and the changes of files, which DuckDB reports only as text."""
-        super().__init__()
-        self._errors = errors
+        super().__init__(errors)
         self._open_files: OrderedDict[str, _OpenFile] = OrderedDict()
         self._lock = threading.Lock()
 
@@ -118,9 +113,6 @@ class PieceFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def size(self, path: str) -> int:
         return len(self._get_piece(path))
 
-    def modified(self, path: str) -> datetime:
-        return datetime.now(UTC)
-
     def close_files(self) -> None:
         self._open_files.clear()
 
@@ -129,8 +121,7 @@ class PieceFileSystem(AbstractFileSystem):  # type: ignore[misc]
             with self._lock:
                 return self._read_piece(piece_path)
         except (OSError, InputFileError) as error:
-            if self._errors is not None:
-                self._errors.append(error)
+            self._record_error(error)
             raise
 
     def _read_piece(self, piece_path: str) -> bytes:
@@ -151,9 +142,3 @@ class PieceFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if len(self._open_files) > _MAX_OPEN_FILE_COUNT:
             self._open_files.popitem(last=False)
         return file.content
-
-
-def register_piece_file_system(connection: duckdb.DuckDBPyConnection) -> None:
-    """Does nothing if the connection's database has one."""
-    if not connection.filesystem_is_registered(_PROTOCOL):
-        connection.register_filesystem(PieceFileSystem())

@@ -12,7 +12,7 @@ from partita.duckdb_adapter.reader_sql import format_function_call, format_path_
 from partita.duckdb_adapter.type_members import contains_type
 from partita.formats.json.dates import CANDIDATE_FORMATS, has_format_option
 from partita.formats.json.drift import JsonLossFormatter, describe_misread_json
-from partita.formats.json.gzip_files import format_gzip_url, register_gzip_file_system
+from partita.formats.json.gzip_files import GzipFileSystem, format_gzip_url
 from partita.formats.json.renamed_keys import get_key, list_renaming_candidates, parse_renamed_columns
 from partita.formats.schema import select_file_options
 from partita.formats.schema_drift import Difference, DriftChecker
@@ -31,7 +31,7 @@ class JsonChecker(DriftChecker):
 
     def __init__(self, connection: duckdb.DuckDBPyConnection, source: Source) -> None:
         super().__init__(connection, source)
-        register_gzip_file_system(connection)
+        GzipFileSystem.register_once(connection)
         self._pinned_options = self._options
         stated_options = source.call.options if source.call else source.options
         self._options = select_file_options("json", stated_options) | {"sample_size": "-1"}

@@ -7,14 +7,12 @@ import io
 import struct
 from collections.abc import Generator, Iterator
 from contextlib import contextmanager
-from datetime import UTC, datetime
 from typing import Any
 
-import duckdb
 import msgspec
-from fsspec import AbstractFileSystem
 
 from partita.duckdb_adapter.error_texts import ObjectReadError
+from partita.duckdb_adapter.file_system import PythonFileSystem
 from partita.duckdb_adapter.reader_options import infer_codec
 from partita.files.streams import read_size
 from partita.formats.text_streams import decompress_chunks
@@ -39,20 +37,8 @@ def format_gzip_url(path: str, compression_sql: str | None, version: ObjectVersi
     return f"{_PROTOCOL}://{msgspec.msgpack.encode(version).hex()}@{path}"
 
 
-def register_gzip_file_system(connection: duckdb.DuckDBPyConnection) -> None:
-    """Does nothing if the connection's database has one."""
-    if not connection.filesystem_is_registered(_PROTOCOL):
-        connection.register_filesystem(GzipFileSystem())
-
-
-class GzipFileSystem(AbstractFileSystem):  # type: ignore[misc]
+class GzipFileSystem(PythonFileSystem):
     protocol = _PROTOCOL
-    cachable = False
-
-    def __init__(self, errors: list[Exception] | None = None) -> None:
-        """errors receives the faults of storage and the changes of files, which DuckDB reports only as text."""
-        super().__init__()
-        self._errors = errors
 
     def open(self, url: str, *_: Any) -> "_StoredStream":
         return _StoredStream(self, url)
@@ -61,9 +47,6 @@ class GzipFileSystem(AbstractFileSystem):  # type: ignore[misc]
         path, version = _parse_url(url)
         with self._report_errors(path):
             return read_size(path, version)
-
-    def modified(self, url: str) -> datetime:
-        return datetime.now(UTC)
 
     def read_stored_chunks(self, url: str) -> Generator[bytes, None, None]:
         path, version = _parse_url(url)
@@ -81,9 +64,8 @@ class GzipFileSystem(AbstractFileSystem):  # type: ignore[misc]
             yield
         except (OSError, ValueError, PartitaError) as error:
             text = f"{path}: {getattr(error, 'strerror', None) or error}"
-            if self._errors is not None:
-                is_defect = isinstance(error, ValueError | FileNotFoundError | PermissionError)
-                self._errors.append(InputFileError(f"cannot read input file {text}") if is_defect else error)
+            is_defect = isinstance(error, ValueError | FileNotFoundError | PermissionError)
+            self._record_error(InputFileError(f"cannot read input file {text}") if is_defect else error)
             raise ObjectReadError(text) from None
 
 
