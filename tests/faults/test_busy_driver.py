@@ -22,6 +22,18 @@ def select(self, timeout=None, select=selector.WorkerThrottlingSelector.select):
 
 selector.WorkerThrottlingSelector.select = select
 """
+LATE_FIRST_HELLO = f"""
+import asyncio
+from partita.driver.scheduler_server import SchedulerServer, messages
+
+async def serve_late(self, channel, hello, serve_peer=SchedulerServer._serve_peer):
+    if isinstance(hello, messages.WorkerHello):
+        SchedulerServer._serve_peer = serve_peer
+        await asyncio.sleep({BUSY_SECONDS})
+    await serve_peer(self, channel, hello)
+
+SchedulerServer._serve_peer = serve_late
+"""
 HALF_OPEN_CONNECTION = """
 import asyncio
 from partita.worker.supervisor import Supervisor
@@ -74,6 +86,14 @@ def test_worker_keeps_its_connection_to_a_blocked_driver(cluster: Cluster, job: 
     worker.resume()
     time.sleep(BUSY_SECONDS)
     driver.resume()
+    assert_nothing_is_lost(cluster, job, store)
+
+
+def test_worker_waits_for_a_driver_that_reads_its_hello_late(cluster: Cluster, job: FaultJob) -> None:
+    start_patched_node(cluster, "driver", LATE_FIRST_HELLO)
+    cluster.start_worker(2)
+    store = cluster.submit_script(job.script, SETTINGS)
+    time.sleep(BUSY_SECONDS + 5)
     assert_nothing_is_lost(cluster, job, store)
 
 

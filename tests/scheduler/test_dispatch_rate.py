@@ -37,3 +37,13 @@ def test_other_jobs_reduce_the_task_count(cluster, other_file_count, is_reduced)
         lambda: cluster.get_stage("stage0").task_count, lambda _: cluster.finish_attempt(cluster.list_running()[-1])
     )
     assert (cluster.get_stage("stage0").task_count <= 50) == is_reduced
+
+
+@pytest.mark.parametrize(
+    ("slot_count", "scheduler_share", "expected_gibibytes"),
+    [(12_800, 1, 5), (48_000, 1, 7.5), (64_000, 1, 10), (256_000, 1, 10), (64_000, 1 / 8, 5)],
+)
+def test_tasks_grow_with_the_slots_of_one_scheduler(slot_count, scheduler_share, expected_gibibytes):
+    config = fit_to_dispatch_rate(build_planner(slot_count), 1e15, 1 / scheduler_share, scheduler_share).config
+    assert config.max_grown_task_bytes == expected_gibibytes * 2**30
+    assert config.max_task_bytes <= config.max_grown_task_bytes

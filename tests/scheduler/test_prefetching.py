@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from partita.model.state import Retention
 from partita.scheduler.commands import PrefetchInput, StartAttempt
+from partita.scheduler.dispatch import prefetching
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster
 
@@ -34,6 +35,25 @@ def test_each_slot_runs_the_fetch_task_whose_input_it_was_asked_to_copy(tmp_path
     assert {tuple(item.assignment.task.file_splits["rows"]): item.worker_id for item in starts[:6]} == hints
     assert [item.assignment.cache_mode for item in starts] == ["read"] * 6 + ["bypass"] * (len(starts) - 6)
     assert [item for item in starts if item.assignment.is_prefetched] == starts[:6]
+
+
+@pytest.mark.parametrize(("slot_count", "omitted_count"), [(16, 32), (80, 0)])
+def test_large_workers_start_with_their_prefetched_tasks(tmp_path, monkeypatch, slot_count, omitted_count):
+    """The first omitted_count tasks get no hint. On 320 slots, tasks are sized for the driver's task rate."""
+    list_ranges = prefetching._list_first_ranges
+    monkeypatch.setattr(prefetching, "_list_first_ranges", lambda *arguments: list_ranges(*arguments)[omitted_count:])
+    plan = plans.build_fetch_plan()
+    config = replace(TEST_CONFIG, is_storage_remote=True, slots_per_batched_task=4, max_task_bytes=1)
+    cluster = FakeCluster(tmp_path, config)
+    for worker_id in "abcd":
+        cluster.add_worker(worker_id, slot_count)
+    exchanges = (replace(plan.exchanges[0], estimated_bytes=1 << 30),)
+    cluster.submit_job(replace(plan, exchanges=exchanges), file_count=5 * slot_count)
+    cluster.run_to_set("stage1")
+    hints = {item.splits: item.worker_id for item in cluster.list_commands(PrefetchInput)}
+    starts = cluster.list_running("stage1")
+    assert len(hints) == 4 * slot_count - omitted_count
+    assert {tuple(item.assignment.task.file_splits["rows"]): item.worker_id for item in starts}.items() >= hints.items()
 
 
 def test_prefetched_bytes_count_as_input_if_the_tasks_differ_from_the_predicted_ones(tmp_path):

@@ -253,3 +253,24 @@ def test_scheduler_predicts_the_queues_under_any_delay(tmp_path, seed, has_early
     assert len(cluster.executed) == sum(status.task_count for status in statuses)
     assert (cluster.scheduler._pool.count_free_slots(), cluster.scheduler._pool.job_queues) == (8, {})
     assert any(start.job_slot_count for start in cluster.list_commands(commands.StartAttempt))
+
+
+@pytest.mark.parametrize("task_seconds", [60, 600])
+def test_tasks_are_queued_before_the_first_commit_once_their_size_is_settled(tmp_path, task_seconds):
+    cluster = QueueingCluster(tmp_path, {"a": 2, "b": 2})
+    cluster.submit_job(plans.build_scan_plan(), file_count=1, row_groups_per_file=1280)
+    cluster.run_to_set("stage0")
+    first_range = cluster.list_running()[0].assignment.task.key_range
+    for elapsed_seconds in range(1, 20):
+        assert elapsed_seconds > 15 or cluster.count_queued() == 0
+        cluster.progress = dict.fromkeys(cluster.running, elapsed_seconds / task_seconds)
+        cluster.advance_time(1)
+    assert (cluster.count_queued(), cluster.get_stage("stage0").committed_task_count) == (4, 0)
+    queued_ids = {attempt_id for queue in cluster.queues.values() for attempt_id in queue.list_attempt_ids()}
+    for start in cluster.list_commands(commands.StartAttempt):
+        if start.assignment.attempt.attempt_id in queued_ids:
+            key_range = start.assignment.task.key_range
+            assert task_seconds * (key_range.end - key_range.start) / (first_range.end - first_range.start) <= 120
+            queued_ids.remove(start.assignment.attempt.attempt_id)
+    assert not queued_ids
+    cluster.run_to_commit()

@@ -8,9 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from partita.model.assignment import AttemptStall
-from partita.model.job import Resumption
+from partita.model.job import JobHistory, Resumption
 from partita.scheduler import events
 from partita.scheduler.commands import SaveTotals, StartAttempt
+from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.recovery.run_totals import RunTotals, TotalsRecorder
+from partita.scheduler.recovery.stall import Stall
+from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.storage.posix import PosixStorage
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import JOB_ID, FakeCluster
@@ -151,3 +155,12 @@ def test_resumption_restarts_the_stall_timeout(empty_cluster):
     empty_cluster.send_event(events.JobChanged(JOB_ID))
     empty_cluster.advance_time(95)
     assert get_state(empty_cluster) == "running"
+
+
+def test_progress_after_the_latest_observation_of_a_stall_saves_no_marker():
+    """A negative duration in a marker's name made every later driver raise while loading the job."""
+    outbox = []
+    recorder = TotalsRecorder(JOB_ID, JobHistory(), {}, StorageRequests(JOB_ID, outbox, SchedulerConfig()))
+    recorder.continue_stall(Stall(11.0, 10.0, "no progress"), 100, 11.0)
+    recorder.save_totals(RunTotals(), 11.0)
+    assert outbox == []

@@ -1,7 +1,6 @@
 """Accepts and authenticates the connections to the driver's port, and answers for the whole cluster."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Callable
@@ -12,12 +11,10 @@ from partita.control import messages
 from partita.control.channel import CHANNEL_ERRORS, Channel, accept_channel
 from partita.control.descriptors import get_unauthenticated_connection_limit
 from partita.control.errors import ProtocolError
-from partita.control.process import run_in_thread
 from partita.driver.coordinator import Coordinator
+from partita.driver.nonces import NonceService
 from partita.driver.scheduler_server import CLIENT_IDLE_SECONDS, HELLO_DECODER, Request, SchedulerServer
 from partita.driver.selector import WorkerThrottlingSelector
-from partita.storage.cluster import create_nonce, has_nonce, remove_nonce
-from partita.storage.interface import Storage
 from partita.storage.layout import is_valid_job_id
 
 _REFUSAL_LOG_SECONDS = 1.0
@@ -25,11 +22,6 @@ _MIN_CACHED_STATUS_COST = 1000
 _JOB_STATUS_COST = 20
 """In statuses of a worker, each of which takes a few microseconds."""
 _STATUS_CACHE_SECONDS = 1.0
-_NONCE_FUNCTIONS: dict[str, Callable[[Storage, str], bool | None]] = {
-    "find": has_nonce,
-    "create": create_nonce,
-    "remove": remove_nonce,
-}
 
 _logger = logging.getLogger(__name__)
 
@@ -52,6 +44,7 @@ class ControlServer(SchedulerServer):
         self._connections: set[asyncio.StreamWriter] = set()
         self._pending_handshakes: dict[asyncio.StreamWriter, None] = {}
         self._refusal_logged_at = 0.0
+        self._nonces = NonceService(coordinator.storage)
         self._cluster_status = msgspec.Raw()
         self._status_expires_at = 0.0
 
@@ -107,10 +100,8 @@ class ControlServer(SchedulerServer):
                 return await self._coordinator.get_job_status(job_id, wait_seconds)
             case messages.ClusterStatusRequest():
                 return self._encode_cluster_status()
-            case messages.NonceRequest(nonce, action):
-                with contextlib.suppress(OSError):  # Includes TimeoutError.
-                    call = run_in_thread(_NONCE_FUNCTIONS[action], self._driver.storage, nonce)
-                    return await asyncio.wait_for(call, messages.NONCE_TIMEOUT_SECONDS) is not False
+            case messages.NonceRequest():
+                return await self._nonces.answer_request(request)
             case messages.WorkerRegistrationRequest():
                 return await self._coordinator.has_worker(request)
             case messages.DriverStatusRequest():

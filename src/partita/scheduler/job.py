@@ -23,6 +23,8 @@ from partita.storage.input_summary import summarize_inputs
 
 _STALL_GRACE_SECONDS = 2.0
 _MAX_EARLY_RECORDS_PER_EVENT = 256
+_MIN_PRUNED_QUEUE_DIVISOR = 16
+"""A set's queue is rebuilt if more than this fraction of its tasks have adopted attempts."""
 _LARGE_JOB_FILE_COUNT = 50_000
 _COMMIT_SECONDS_PER_FILE = 0.001
 """For this long for each output file, only the job's own CommitJob publishes its intent. After that it may be hung."""
@@ -258,6 +260,9 @@ class Job:
         self._first_started_at = min(self._first_started_at, self.run.started_at, *start_times)
         self.run.first_started_at, self.run.saved_set_times = self._first_started_at, set_times
         self.run.adopt_attempts()
+        for task_set in graph.task_sets:
+            if task_set.statistics.running_task_count * _MIN_PRUNED_QUEUE_DIVISOR > len(task_set.queue):
+                task_set.prune_queue()
 
     def _drop_run(self) -> None:
         if self.run is not None:

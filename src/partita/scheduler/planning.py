@@ -60,7 +60,7 @@ class TaskPlanner:
                         planner = apply_nominal_capacity(planner, task_set.get_resolved())
                     elif not task_set.requirements.versions:  # The bytes do not tell how long a function takes.
                         total_bytes = sum(item.total_bytes for item in task_set.get_resolved().profiles.values())
-                        planner = self._fit_to_cluster(planner, total_bytes)
+                        planner = self.fit_to_cluster(planner, total_bytes)
                     planner = planner if task_set.is_fixed else apply_measured_storage(planner, self._graph)
                     stage = self._graph.find_retained_stage(task_set)
                     selection = stage.selection if stage else None
@@ -82,7 +82,7 @@ class TaskPlanner:
         record = TaskSplit(task.task_id, task.generation, encode_decision(children))
         self._requests.issue(CommitSplit(self._spec.job_id, record), self._context.now)
 
-    def _fit_to_cluster(self, planner: StagePlanner, total_bytes: float) -> StagePlanner:
+    def fit_to_cluster(self, planner: StagePlanner, total_bytes: float) -> StagePlanner:
         """Plans for the job's share of the whole cluster, because the scheduler's lease follows its tasks."""
         own_sizes, job_size = self._context.job_sizes, self._context.job_sizes[self._spec.job_id]
         own_count, job_count = (

@@ -111,6 +111,7 @@ class TaskResizer:
                 timings.append((task.spec.slot_bytes, seconds))
         if not timings:
             return
+        task_set.is_rate_known = True
         max_seconds = self._context.config.max_task_seconds
         max_bytes = median(max(size_bytes, 1) * max_seconds / max(seconds, 1e-3) for size_bytes, seconds in timings)
         if task_set.max_task_bytes < math.inf:

@@ -250,11 +250,12 @@ class Supervisor:
 
     async def _connect_repeatedly(self, link: _Link, epoch: EpochRecord) -> None:
         fields = {"epoch": epoch.epoch, "address": f"{epoch.host}:{epoch.port}"}
-        is_failure_logged, started_at = False, time.monotonic()
+        is_failure_logged, reached_at = False, None  # Until the driver answers, a failure is not the scheduler's.
         while self._is_needed(link):
             try:
                 await self._request_storage_proof(epoch)
                 with contextlib.closing(await connect_channel(epoch.host, epoch.port, self._monitor.secret)) as channel:
+                    reached_at = reached_at or time.monotonic()
                     await self._join_scheduler(link, channel)
                     _logger.info("joined the driver", extra=fields)
                     is_failure_logged = False
@@ -273,7 +274,8 @@ class Supervisor:
                     self._pool.clear_read_cache()  # A ClearCacheOrder may be missed while no driver is connected.
                 link.channel = None
             await asyncio.sleep(link.retry_seconds)
-            is_unreachable = min(link.silent_seconds, time.monotonic() - started_at) > _REPLY_TIMEOUT_SECONDS
+            failed_seconds = min(link.silent_seconds, time.monotonic() - reached_at) if reached_at else 0
+            is_unreachable = failed_seconds > _REPLY_TIMEOUT_SECONDS
             if is_unreachable and link is self._link and link.scheduler_index:  # Its process may be unable to start.
                 self._move_lease(0)
         del self._links[link.scheduler_index]
@@ -300,9 +302,11 @@ class Supervisor:
                 pass
 
     async def _join_scheduler(self, link: _Link, channel: Channel) -> None:
-        async with asyncio.timeout(_REPLY_TIMEOUT_SECONDS):
-            if link.scheduler_index:
+        """A scheduler that reads the WorkerHello of a closed connection adopts its attempts, and then loses them."""
+        if link.scheduler_index:
+            async with asyncio.timeout(_REPLY_TIMEOUT_SECONDS):
                 await channel.exchange_hello(SchedulerHello(__version__, link.scheduler_index))
+        async with asyncio.timeout(_MAX_SILENCE_SECONDS / 2):
             attempts = self._lease.select_attempts(link.scheduler_index, self._pool.get_attempts())
             attempts += tuple(item.attempt for item in link.unsent_outcomes if isinstance(item, AttemptReport))
             queue = self._queue.get_state() if link is self._link else None

@@ -150,6 +150,7 @@ class Dispatcher:
                 reserved_units.update(_reserve_units(head.task_set, pool.get_group(head.task_set)))
                 continue
             run, task, worker = self._sharing.choose_task(run, head, runs, reserved_ids)
+            can_batch = worker is None or not self._sharing.prefers_worker(task)  # Its other slots have cached tasks.
             if worker is None and self._sharing.should_wait(task):
                 waiting_sets.add(task.task_set)
                 continue
@@ -172,7 +173,7 @@ class Dispatcher:
             if worker is not None and not is_too_slow:
                 if has_room(worker, task, slot_count):
                     self._start_attempt(run, task, worker, slot_count, "retry" if task.attempt_count else "first")
-                    if worker.slow_until <= now:
+                    if can_batch and worker.slow_until <= now:
                         self._start_batch(run, task.task_set, worker, min(batch_size - 1, worker.free_slot_count))
                     continue
                 reserved_ids.append(worker.worker_id)

@@ -86,8 +86,10 @@ class QueuePolicy:
         return selected_runs
 
     def can_queue(self, task: TaskState) -> bool:
-        """Until a task of the set has committed, failures or slow tasks may still change the others."""
-        return bool(task.task_set.manifests) and self.is_plain(task)
+        """Until a task of the set has committed or shown its rate, failures or slow tasks may change the others."""
+        task_set = task.task_set
+        is_predictable = task_set.manifests or (task_set.is_rate_known and not task_set.statistics.memory_failure_count)
+        return bool(is_predictable) and self.is_plain(task)
 
     def is_plain(self, task: TaskState) -> bool:
         """Whether any slot that can run the task's set is as good for it as another."""

@@ -123,7 +123,7 @@ class JobGraph:
                 for merge_set in stage.merge_sets:
                     self._apply_saved_layouts(merge_set, saved_work)
         for task_set in self.task_sets:
-            task_set.drop_finished_tasks_from_queue()
+            task_set.prune_queue()
 
     @property
     def is_complete(self) -> bool:

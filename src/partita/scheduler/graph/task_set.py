@@ -284,6 +284,8 @@ class TaskSet:
     """These two come from the Python functions that the tasks call."""
     slot_count: int = 1
     """The slots that each attempt gets at least."""
+    is_rate_known: bool = False
+    """Committed or running tasks have shown whether max_task_bytes needs a finite value."""
     max_task_bytes: float = math.inf
     """A larger task would take too long at the measured rate."""
     checkpoint_seconds: float = math.inf
@@ -410,12 +412,12 @@ class TaskSet:
         task.is_deferred = True
         _push_task(self.queue, task)
 
-    def drop_finished_tasks_from_queue(self) -> None:
-        entries, self.queue = self.queue, []
-        for *_, task in entries:
-            task.is_queued = False
-            if task.needs_attempt:
-                self.enqueue(task)
+    def prune_queue(self) -> None:
+        """Drops all tasks that need no attempt. peek_ready_task takes ten times as long for each."""
+        for entry in self.queue:
+            entry[-1].is_queued = entry[-1].needs_attempt
+        self.queue = [entry for entry in self.queue if entry[-1].is_queued]
+        heapq.heapify(self.queue)
 
     def _count_task(self, task: TaskState, manifest: TaskManifest, sign: int) -> None:
         self.statistics.committed_bytes += sign * task.spec.size_bytes

@@ -60,7 +60,7 @@ class TotalsRecorder:
             self._stall_seen_at = now
         if now - self._stall_seen_at > _MAX_STALL_GAP_SECONDS:
             self.end_stall()
-        seconds = stall.observed_at - stall.since if stall else 0.0
+        seconds = max(stall.observed_at - stall.since, 0.0) if stall else 0.0  # Progress can follow observed_at.
         self._stalled_seconds = self._earlier_seconds + seconds - seconds % (timeout_seconds / _TIMEOUT_STEP_COUNT)
         max_seconds = max(timeout_seconds - _MIN_STALL_SECONDS, 0.0)
         return stall and stall._replace(since=stall.since - min(self._earlier_seconds, max_seconds))
