@@ -37,3 +37,27 @@ With many moderately slow servers nothing gains much, because a new file rarely 
 
 The executor reports the wait as a progress of exactly 1, so no message changed. Such a loser no longer marks its worker as slow: a tail of 160 tasks
 would have excluded a third of the workers from the next job.
+
+## Measurements
+
+`benchmarks.slow_writes --workers 8 --rate 3000` on 0.56 GB: one wave of 32 tasks, two copies, and 20 local chunkservers that `tc` limits to 3 MB/s each.
+Each change alternated with 06066c55, and every output equalled DuckDB's. All processes shared four cores of a machine with a load of about 100.
+With one slow server, every other task had ended after about 20 s.
+
+| Scenario | Version | Last stage, s | Before, s | Extra attempts | Before |
+|---|---|---|---|---|---|
+| One server ten times slower | Repeated writes alone | 50.6, 36.9, 50.6 | 55.4, 60.8, 65.5 | 5, 3, 3 | 3, 3, 3 |
+| | With the two changes below | **33.5, 32.3, 36.3** | 56.3, 55.8, 57.3 | 3, 3, 3 | 3, 3, 3 |
+| All share a third of their rates | Repeated writes alone | 44.9, 47.0, 49.1 | 51.5, 49.7 | 4, 10, 7 | 10, 5 |
+| | With the two changes below | **45.5, 45.7, 45.3** | 49.7, 49.7, 49.7 | **0, 0, 0** | 5, 6, 6 |
+
+1. **Saturated storage already caused duplicates, outside every budget.** It delayed the workers' write probe beyond its 20 s, so they reported hung mounts, and all
+   their tasks were retried. An attempt in fsync now stays attached. One that is blocked in a write before its fsync is still retried.
+2. **The wait for the task's record counts too.** I suspected it in a task that took 51 s without a repeat, but did not confirm that.
+
+The two were not timed apart, and the first series had more competing load, so its worse runs do not show their gain with one slow server.
+
+## What stands in the way
+
+The first duplicates start at 24 s, or 1.5 times the mean task. Each takes 4 to 8 s, and a wave of 32 has a budget of only two, so the third task waits for a win.
+Two duplicates took 13 and 18 s, perhaps because they read their input from the slow server. Writing only the file would avoid that read. Nothing was run on separate machines.

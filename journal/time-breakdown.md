@@ -129,7 +129,7 @@ Not run, because each run took three times as long as on the small cluster: a se
    writes one file of one or two chunks. In the two later runs each server received 3.6 to 4.9 GB, at 59 to 213 MB/s. The slow ones differed between the runs (correlation 0.03),
    and their disks were under 10% busy, so this may be the hosts' doing. The plain copy has the same tail. Half of the slots idled meanwhile, yet no task
    of the last tenth was repeated in any run: a task in fsync reports full progress, so it is slow only after three times the median duration, or about 55 s.
-   To try: write the file again once its fsync is overdue, which picks other servers; or smaller files in several waves.
+   Such tasks are now [repeated](slow-writes.md).
 2. **The commit (24 s).** With 3 ms round trips on one machine, its check for late writes took 9.1 to 9.7 s for these 1,600 directories and 0.4 s for one.
    Two thirds of that is a serial `resolve` of each directory. e3eccdf1 has since removed the check from the commit. I did not explain the other 4 to 15 s.
 3. **The listing (15 to 37 s, with every slot idle).** The client lists each directory and reads its files' metadata twice. On one machine one such pass took 4.7 s for
