@@ -5,6 +5,7 @@ import gzip
 import io
 import lzma
 import random
+import zlib
 from pathlib import Path
 
 import duckdb
@@ -141,3 +142,27 @@ def test_gzip_json_has_its_real_file_name_and_hive_keys(suffix):
         path.write_bytes(COMPRESSORS[extension](encode_rows("json", range(index * 12_000, (index + 1) * 12_000))))
     query = f"FROM read_json('a@b/*/*', filename = true){suffix}"
     assert sorted(run_query(query)) == sorted(duckdb.sql(query).fetchall())
+
+
+@pytest.mark.parametrize("file_format", FORMATS)
+@pytest.mark.parametrize("suffix", [".gz", ".zst"])
+def test_suffix_after_a_question_mark_selects_the_codec(file_format, suffix):
+    paths = [Path(f"input/{name}.{file_format}{suffix}").absolute() for name in ("a?b", "c", "d?e/f")]
+    for index, path in enumerate(paths):
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(COMPRESSORS[suffix](encode_rows(file_format, [index])))
+    rows = run_query(f"SELECT id, filename FROM read_{file_format}('{paths[0].parent}/**', filename = true)")
+    assert sorted(rows) == list(enumerate(map(str, paths)))
+
+
+@pytest.mark.parametrize("extra_bytes", [0, 65_520, 65_535])
+@pytest.mark.parametrize("name_bytes", [1, 200_000])
+def test_gzip_header_may_exceed_an_input_of_the_inflater(extra_bytes, name_bytes):
+    fields = extra_bytes.to_bytes(2, "little") + bytes(extra_bytes) + b"n" * name_bytes + b"\0comment\0"
+    header = b"\x1f\x8b\x08\x1e" + bytes(6) + fields
+    member = header + zlib.crc32(header).to_bytes(4, "little")[:2] + gzip.compress(b"text")[10:]
+    Path("0.gz").write_bytes(member * 3)
+    assert b"".join(decompress_chunks("0.gz", "gzip")) == b"text" * 3
+    Path("0.gz").write_bytes(member + header[:-1])
+    with pytest.raises(ValueError, match="damaged or incomplete"):
+        list(decompress_chunks("0.gz", "gzip"))

@@ -88,11 +88,12 @@ def infer_reader_name(path: str) -> str | None:
 
 
 def infer_codec(path: str, compression_option: str | None) -> str | None:
-    """Returns "gzip" or "zstd" for a compressed CSV or JSON file. DuckDB infers the same, except from .zstd."""
+    """Returns "gzip" or "zstd" for a compressed CSV or JSON file. get_codec_options tells DuckDB where it differs."""
     name = (compression_option or "auto").lower()
     if name in ("auto", "auto_detect", "infer"):
-        significant_path = path.lower().removesuffix(".tmp").partition("?")[0]  # As DuckDB trims it, also a local one.
-        return _CODECS_BY_EXTENSION.get(significant_path.rpartition(".")[2])
+        path = path.lower().removesuffix(".tmp")
+        url_codec = _CODECS_BY_EXTENSION.get(path.partition("?")[0].rpartition(".")[2])  # DuckDB trims any path so.
+        return _CODECS_BY_EXTENSION.get(path.rpartition(".")[2], url_codec)
     return name if name in _CODECS_BY_EXTENSION.values() else None
 
 

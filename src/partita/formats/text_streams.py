@@ -21,6 +21,8 @@ from partita.model.object_version import ObjectVersion
 _CHUNK_BYTES = 1 << 20
 _INFLATER_INPUT_BYTES = 64 << 10
 """The end of each member copies the remaining input, and a file may have one member for each record."""
+_MAX_GZIP_HEADER_BYTES = 1 << 20
+_FHCRC, _FEXTRA, _FNAME, _FCOMMENT = 2, 4, 8, 16
 _SIGNATURE_BYTES = 64
 _MAX_LEADING_BAD_FILE_COUNT = 32
 _SIGNATURES = {
@@ -63,8 +65,11 @@ def _inflate_chunks(file: BinaryIO, chunk_bytes: int) -> Iterator[bytes]:
     blocks = map(io.BytesIO, iter(partial(file.read, _CHUNK_BYTES), b""))
     inputs = (data for block in blocks for data in iter(partial(block.read, _INFLATER_INPUT_BYTES), b""))
     data, parts, missing_bytes = b"", [], chunk_bytes
-    # ISA-L cannot continue a member's header in a second input.
     while data := data + (next(inputs, b"") if len(data) < _INFLATER_INPUT_BYTES else b""):
+        while _is_header_incomplete(data):  # ISA-L cannot continue a member's header in a second input.
+            if len(data) > _MAX_GZIP_HEADER_BYTES or not (more_data := next(inputs, b"")):
+                raise OSError("unterminated header")
+            data += more_data
         inflater = igzip_lib.IgzipDecompressor(igzip_lib.DECOMP_GZIP)
         while not inflater.eof:
             try:
@@ -80,6 +85,16 @@ def _inflate_chunks(file: BinaryIO, chunk_bytes: int) -> Iterator[bytes]:
         data = inflater.unused_data
     if missing_bytes < chunk_bytes:
         yield b"".join(parts)
+
+
+def _is_header_incomplete(data: bytes) -> bool:
+    """Whether data ends within the optional fields of a gzip header (RFC 1952)."""
+    flags = int.from_bytes(data[3:4])
+    end = 12 + int.from_bytes(data[10:12], "little") if flags & _FEXTRA else 10
+    for flag in (_FNAME, _FCOMMENT):
+        if flags & flag:
+            end = data.find(0, end) + 1 or len(data) + 1
+    return end + (2 if flags & _FHCRC else 0) > len(data)
 
 
 def check_signature(path: str, codec: str | None, version: ObjectVersion | None = None) -> None:
@@ -119,11 +134,11 @@ def verify_text_file(path: str, compression_option: str | None) -> bool:
 
 
 def get_codec_options(path: str, options: Mapping[str, str]) -> dict[str, str]:
-    """Returns the option that DuckDB needs besides options to decompress the file. It does not know .zstd."""
-    is_zstd = (
-        path.lower().endswith(".zstd") and infer_codec(path, options.get("compression", "").strip("'\"")) == "zstd"
-    )
-    return {"compression": "'zstd'"} if is_zstd else {}
+    """Returns the option that DuckDB needs to decompress the file. It ignores .zstd, and a suffix after a "?"."""
+    if not (path.lower().endswith(".zstd") or "?" in path):
+        return {}
+    codec = infer_codec(path, options.get("compression", "").strip("'\""))
+    return {"compression": f"'{codec}'"} if codec else {}
 
 
 def has_content(path: str, version: ObjectVersion | None = None) -> bool:
