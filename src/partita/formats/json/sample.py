@@ -1,13 +1,12 @@
 """The files from which planning detects the schema of a JSON reader."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 
 import duckdb
 
 from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
-from partita.formats.json.gzip_files import format_gzip_url
 from partita.formats.schema import bind_call
 from partita.formats.text_streams import get_codec_options
 from partita.model.plan import Column
@@ -27,11 +26,8 @@ class JsonSample:
         def list_codec_options(path: str) -> list[tuple[str, str]]:
             return list(get_codec_options(path, self.options).items())
 
-        def format_urls(paths: Iterable[str]) -> str:
-            return format_path_list(format_gzip_url(path, self.options.get("compression")) for path in paths)
-
         calls = [
-            format_function_call("json", format_urls(paths), {**self.options, **dict(codec), **overrides})
+            format_function_call("json", format_path_list(paths), {**self.options, **dict(codec), **overrides})
             for codec, paths in groupby(sorted(self.paths, key=list_codec_options), list_codec_options)
         ]
         return f"(FROM {' UNION ALL BY NAME FROM '.join(calls)})"
