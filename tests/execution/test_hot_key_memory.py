@@ -1,14 +1,18 @@
 """A hot key whose values DuckDB cannot hold commits on a worker with one small slot."""
 
+import contextlib
+import json
+import subprocess
+
 import duckdb
 import pytest
 
-from tests.support.command import run_command
+from tests.support.command import finish_command, start_command
 from tests.support.oracle import run_in_duckdb
 
 WIDE_ROWS = "SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range(30000)"
 WORDS = "SELECT range AS id, 'hot' AS url, md5(id::VARCHAR) AS word FROM range(30000)"
-MANY_ROWS = "SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 5) AS text FROM range(1000000)"
+MANY_ROWS = "SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 5) AS text FROM range(3000000)"
 UNDERESTIMATED = "(SELECT id, url, repeat(word, 250) AS text FROM pages)"
 NEARBY = "OVER (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"
 
@@ -32,7 +36,12 @@ def test_hot_key_commits_within_the_memory_limit(rows, query, task_memory, tmp_p
     run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
     query = query.replace("FROM pages", f"FROM '{tmp_path}/pages.parquet'")
     (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    run_command("run", tmp_path / "job.sql", "--slots=1", f"--task-memory={task_memory}")
+    process = start_command("run", tmp_path / "job.sql", "--slots=1", f"--task-memory={task_memory}", "--json")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(400)  # The 3 million rows take 100 s, and their report fits in the pipe.
+    assert (result := finish_command(process)).exit_code == 0, result
+    # A poll may miss the peak, so the commit alone does not prove that the task stayed within its limit.
+    assert json.loads(result.stdout)["peak_task_memory_bytes"] <= int(task_memory.removesuffix("MB")) * 10**6
     digest = "SELECT count(*), sum(hash(a, b)) FROM ({}) AS rows(a, b)"
     with duckdb.connect() as connection:
         actual, expected = (
