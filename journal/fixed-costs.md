@@ -27,6 +27,29 @@ A task that may commit a prefix sizes each query at 2 s of its mean rate. That a
 query and again for the count of its rows. Once both took 2 s, every query had one row group of 32 rows. A line fitted through the
 durations would find any fixed cost, but it needs a larger trial query, which delays the drain of a slow Python function.
 
+### gzip
+
+Each byte of a JSONL.gz file is inflated in the snapshot and in the scan, and the first 20,480 rows of 32 files also in planning. It is parsed
+for the file's own schema, for its dates and in the scan. CPU seconds for one file with 81 MB of text:
+
+| Step | Before | After |
+|---|---|---|
+| Inflating in the snapshot | 0.42 (zlib) | 0.20 (ISA-L); zlib-ng took 0.32 to 0.40 |
+| The scan, of which parsing is 0.04 | 0.48 | 0.28, through a virtual file of stored blocks |
+
+The virtual file first gained nothing. It needed ISA-L, a reused read buffer, and chunks of 256 KiB instead of 1 MiB.
+
+**Wrong guess: planning should use it too.** On three cores the job fell from 17.7, 16.6 and 15.8 CPU s to 12.5, 12.5 and 12.1. But on eight
+idle cores, 16 files then took 12.2, 15.2 and 10.4 s instead of 8.7, 9.1 and 6.8. Detection runs on threads, and each read of 32 KiB
+takes the GIL: it needed 4.5 and 4.7 s instead of 2.8 and 2.6. Only tasks use the virtual file now.
+
+The second inflation remains, because a bad file must be known before any of its rows is used, and another machine may scan it.
+
+### Row groups of many columns
+
+With 1,500 columns, 32 MiB are chunks of 22 kB. At least 96 KiB per column took the job from 30.3 and 29.9 CPU s to 24.1 and 23.7; DuckDB takes 9.9.
+Python still has 28% of the samples, and a decoded batch is limited to 32 MiB. DuckDB has 14%, mostly for the value checks.
+
 ## What did not
 
 - **Another zstd binding.** `zstandard` with a reused context had 0.87 to 1.02 times the speed of PyArrow's codec, at levels 1 and 3.
@@ -40,8 +63,8 @@ durations would find any fixed cost, but it needs a larger trial query, which de
 - **TPC-H** has no dominant cost. At scale 2, planning takes 0.15 to 0.45 s per query, as long as DuckDB's whole query. Each of up to
   twelve stages adds 30 to 50 ms. A task with few rows costs 10 to 30 ms, in DuckDB's parser and binder, two views and three fsyncs.
   DuckDB's code has 43% of the executors' samples. On a shared cluster, Q4 and Q10 exchange `lineitem` in retained stages.
-- **gzip** is inflated twice. For 24 MB of text, zlib takes 0.12 s in the snapshot and DuckDB 0.27 s in the scan, where parsing takes 0.07 s.
-  A faster inflater behind a virtual file system, as CSV has one, is the next step.
 - **CSV planning** reads 20,480 rows of ten files on one thread, which for web pages is 800 MB.
 - **An output file** costs about 7 ms beside its compression, spread over PyArrow's writer, Thrift in Python and the digests.
+- **2,000 partitions** of 1 GB take 40 CPU s, of which the last stage takes 28. With a fifth of the rows it takes 16, so a file costs 6 to 7 ms.
+  The codecs have a quarter of the samples. No other line that computes reaches 4%.
 - **A small job on a running cluster** spends 0.5 s in the client's imports and 0.2 s in planning. No module takes more than 25 ms.

@@ -10,12 +10,11 @@ import duckdb
 from msgspec import structs
 
 from partita.duckdb_adapter.databases import use_threads
-from partita.duckdb_adapter.file_system import restore_paths
 from partita.duckdb_adapter.reader_options import evaluate_option
 from partita.duckdb_adapter.reader_sql import format_type_struct, get_filename_column
 from partita.formats.json.checker import JsonChecker
 from partita.formats.json.dates import pin_date_formats
-from partita.formats.json.gzip_files import PREFIX_PATTERN, GzipFileSystem, format_gzip_url
+from partita.formats.json.gzip_files import PREFIX_PATTERN, format_gzip_url
 from partita.formats.json.renamed_keys import format_json_reader, pin_renamed_keys
 from partita.formats.json.sample import JsonSample
 from partita.formats.schema import (
@@ -45,11 +44,7 @@ class JsonFormat(TextFormat):
     ) -> ResolvedSchema:
         file_count = count_sampled_files(connection, options, "maximum_sample_files", 32, len(paths))
         check_any_text_file(paths, evaluate_option(connection, options, "compression", "VARCHAR"))
-        GzipFileSystem.register_once(connection)
-        try:
-            return resolve_readable_files(partial(_pin_schema, connection, options, file_count), paths, file_count)
-        except duckdb.Error as error:
-            raise type(error)(restore_paths(str(error))) from None
+        return resolve_readable_files(partial(_pin_schema, connection, options, file_count), paths, file_count)
 
     def create_checker(self, connection: duckdb.DuckDBPyConnection, source: Source) -> JsonChecker:
         return JsonChecker(connection, source)

@@ -1,6 +1,7 @@
-"""Inflates gzip files for DuckDB's JSON reader, whose own inflater is three times as slow and verifies no checksum.
+"""Inflates gzip files for DuckDB's JSON reader, whose own inflater is twice as slow and verifies no checksum.
 
 DuckDB needs the size of an uncompressed file in advance, so it receives a gzip stream of stored blocks instead.
+Planning's threads would contend for the GIL here, so they use DuckDB's inflater (journal/fixed-costs.md).
 """
 
 import io
