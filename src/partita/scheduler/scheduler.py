@@ -109,8 +109,12 @@ class Scheduler:
         return bool(self._context.cluster_slot_count and worker and worker.is_draining)
 
     def is_confirming_last_reports(self, worker_id: str) -> bool:
-        """Whether the removal of a released worker would abandon attempts that it has reported."""
-        return self.has_released_worker(worker_id) and bool(self._pool.workers[worker_id].confirmations)
+        """Whether the removal of a draining worker would abandon attempts that it has reported.
+
+        After a takeover, a moved worker can deliver its last reports before this scheduler learns of other schedulers.
+        """
+        worker = self._pool.workers.get(worker_id)
+        return bool(worker and worker.is_draining and worker.confirmations)
 
     def is_running(self, job_id: str) -> bool:
         return job_id in self._context.job_sizes
