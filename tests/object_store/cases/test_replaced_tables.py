@@ -1,13 +1,14 @@
 """The PUT of a log entry is paused while another writer commits, or replaces the whole table."""
 
 import pytest
+from deltalake import DeltaTable
 
 from partita.model.job import UnknownOutcome
 from tests.object_store.cases.test_commit import ENTRY_PUT, append_other_rows, release_request, submit_append
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command, write_pages
 from tests.support.delta import assert_table_equals
-from tests.support.object_store import delete_object, list_objects
+from tests.support.object_store import STORAGE_OPTIONS, delete_object, list_objects
 
 
 @pytest.fixture
@@ -38,6 +39,22 @@ def test_one_of_two_started_commits_wins(query, url, proxy, tmp_path_factory):
         release_request(first_fault)
         assert "another writer committed it first" in first.wait_for_job(first_job).failure_message
     assert_table_equals(url, f"{query} WHERE is_new UNION ALL {other_rows}")
+
+
+def test_entry_that_arrives_after_log_cleanup_is_removed(query, url, proxy, tmp_path):
+    other_rows = append_other_rows(query, url)
+    cleaned_names = {f"_delta_log/{version:020}.json" for version in range(2)}
+    with Cluster(tmp_path) as cluster:
+        job, fault = pause_append(cluster, query, url, proxy)
+        for _ in range(2):
+            append_other_rows(query, url)
+        DeltaTable(url, storage_options=STORAGE_OPTIONS).create_checkpoint()
+        for name in cleaned_names:
+            delete_object(f"{url}/{name}")
+        release_request(fault)
+        assert "another writer committed it first" in cluster.wait_for_job(job).failure_message
+    assert cleaned_names.isdisjoint(list_objects(url))
+    assert_table_equals(url, " UNION ALL ".join([other_rows] * 3))
 
 
 def replace_table_during_commit(query, url, proxy, directory):

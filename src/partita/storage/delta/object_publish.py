@@ -162,10 +162,11 @@ class ObjectTablePublisher(VersionPublisher):
 
     def _read_commit_status(self, table: ObjectTree) -> bool | None:
         """Return whether the version is this commit, or None if the log does not show the version."""
-        if (has_entry := self._has_own_entry(table)) and self._version and not self._has_previous_entry(table, ""):
-            has_entry = None  # The PUT may have arrived after the table was removed, with the uploaded files.
+        has_entry = self._has_own_entry(table)
+        # The PUT may have arrived after the table was removed, with the uploaded files.
+        is_orphaned = has_entry and self._version and not self._has_previous_entry(table, "")
         if (is_checkpointed := self._read_checkpointed_status(table)) is None:
-            return has_entry
+            return None if is_orphaned else has_entry
         if has_entry and not is_checkpointed:  # A late PUT took a name that log cleanup had freed.
             table.remove_file(self._entry_path)
         return is_checkpointed
