@@ -77,7 +77,8 @@ def test_checked_argument_is_evaluated_once(session):
 def test_map_batches_receives_whole_batches_of_equal_intervals(session):
     rows = session.sql("SELECT INTERVAL 1 MONTH AS duration FROM range(5000)")
     counts = rows.map_batches(lambda batch: {"count": [len(batch)]}, schema=pa.schema({"count": pa.int64()}))
-    assert sorted(counts.to_arrow()[0].to_pylist()) == [904, 2048, 2048]
+    row_counts = counts.to_arrow()[0].to_pylist()
+    assert (sum(row_counts), max(row_counts)) == (5000, 2048)  # The first calls are small, to measure the function.
 
 
 @pytest.mark.parametrize(

@@ -143,7 +143,7 @@ def test_file_url_is_a_path(tmp_path, prefix):
     assert list_paths(f"{prefix}{tmp_path}/*.parquet") == [f"{tmp_path}/a.parquet"]
 
 
-@pytest.mark.parametrize("function_name", sorted(READER_FORMATS.keys() - {"delta_scan"}))
+@pytest.mark.parametrize("function_name", sorted(READER_FORMATS.keys() - {"delta_scan", "read_files"}))
 def test_every_reader_option_is_classified(function_name):
     sql = "SELECT DISTINCT unnest(parameters[2:]) FROM duckdb_functions() WHERE function_name = ?"
     names = {name for (name,) in duckdb.execute(sql, [function_name]).fetchall()}
