@@ -3,6 +3,7 @@
 import json
 
 import duckdb
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -37,3 +38,13 @@ def test_lz4_page_larger_than_the_memory_limit(tmp_path):
         result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB", "--json")
         assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 300_000_000  # A poll may miss the peak.
     assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
+
+
+@mark_known_issue("the memory of a scan and a sink grows with the column count, however few rows a task has")
+def test_thousands_of_columns_with_the_least_memory(tmp_path):
+    values = pa.array(range(1000)).cast(pa.string())
+    pq.write_table(pa.table({f"c{index}": values for index in range(3000)}), tmp_path / "wide.parquet")
+    (tmp_path / "job.sql").write_text(f"COPY (FROM '{tmp_path}/wide.parquet') TO '{tmp_path}/output' (FORMAT parquet)")
+    with expect_known_issue():
+        run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=200MB")
+    assert len(pq.read_table(tmp_path / "output")) == len(values)
