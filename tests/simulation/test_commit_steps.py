@@ -5,6 +5,8 @@ from unittest import mock
 
 import pytest
 
+from partita.model.job import Cancellation, CommitIntent, Failure
+from partita.storage.job_store import JobStore
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.faulty_storage import FaultyStorage
@@ -83,3 +85,32 @@ def test_guarantees_hold_after_a_fault_at_each_step(fault_name):
 def test_planted_bug_is_caught(bug_name, fault_name):
     with PLANTED_BUGS[bug_name](), pytest.raises(Violation, match=r"^P"):
         run_at_every_step(fault_name)
+
+
+def lose_commit_intent(seed: int, winner: Cancellation | Failure) -> list[str]:
+    """Another process decides after the output is staged, just before the first intent. Returns the decision types."""
+
+    def commit_decision(store: JobStore, history, decision):
+        if isinstance(decision, CommitIntent) and not history.decisions:
+            real_commit_decision(JobStore(other_storage, store.job_id), history, winner)
+        return real_commit_decision(store, history, decision)
+
+    real_commit_decision = JobStore.commit_decision
+    with create_world(seed) as world, mock.patch.object(JobStore, "commit_decision", commit_decision):
+        world.service.has_client_caches = bool(seed % 2)
+        cluster, (_, other_storage) = Cluster(world, worker_count=2), world.start_process("client")
+        job_id = cluster.add_job("output", "payload")
+        cluster.wait_until_finished()
+        cluster.check_garbage_collection()
+        return [decision["type"] for decision in cluster.checker.read_decisions(job_id)]
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize(
+    ("winner", "expected_types"),
+    [(Cancellation(), ["cancel"]), (Failure("injected"), ["fail", "resume", "commit", "published"])],
+)
+def test_lost_commit_intent_is_not_published(seed, winner, expected_types):
+    assert lose_commit_intent(seed, winner) == expected_types
+    with PLANTED_BUGS["publish_despite_lost_decision"](), pytest.raises(Violation, match=r"P1: .* without a commit"):
+        lose_commit_intent(seed, winner)

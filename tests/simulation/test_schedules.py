@@ -19,9 +19,9 @@ RARELY_CAUGHT_BUGS = (
         "omit_lock",
         "release_lock_before_renames",
     ),
-    *("check_replaced_commit_only_before_rename", "omit_backup_on_full_storage"),
+    *("check_replaced_commit_only_before_rename", "omit_backup_on_full_storage", "publish_despite_lost_decision"),
 )
-"""Each needs hundreds of schedules: run them with --bug. tests/storage scripts their interleavings."""
+"""Each needs hundreds of schedules: run them with --bug. Directed tests here and in tests/storage script them."""
 REQUIRED_EVENTS = (
     *(f"{shape} plan" for shape in SHAPES),
     *("reused output", "preemption", "in-place update"),
