@@ -41,7 +41,8 @@ The virtual file first gained nothing. It needed ISA-L, a reused read buffer, an
 
 **Wrong guess: planning should use it too.** On three cores the job fell from 17.7, 16.6 and 15.8 CPU s to 12.5, 12.5 and 12.1. But on eight
 idle cores, 16 files then took 12.2, 15.2 and 10.4 s instead of 8.7, 9.1 and 6.8. Detection runs on threads, and each read of 32 KiB
-takes the GIL: it needed 4.5 and 4.7 s instead of 2.8 and 2.6. Only tasks use the virtual file now.
+takes the GIL: it needed 4.5 and 4.7 s instead of 2.8 and 2.6. Only tasks use the virtual file now. The same job then took 7.5, 5.9 and 6.1 s
+instead of 8.8, 9.3 and 7.3, and DuckDB 9.9 to 11.5.
 
 The second inflation remains, because a bad file must be known before any of its rows is used, and another machine may scan it.
 
