@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Entries describe the code
-of their time, and [the docs](../docs/internals/architecture.md) describe today's. [`bugs/`](bugs) has one file for each bug, with its status.
+of their time, and [the docs](../docs/internals/architecture.md) describe today's. An entry's section "Rules and limits" has the thresholds
+and special cases that the docs omit. [`bugs/`](bugs) has one file for each bug, with its status.
 
 | Subject | Entries |
 |---|---|

@@ -55,3 +55,19 @@ faster than the number of branches. One reader call now looks up each file's lay
 | One call | 1.4 | 6.2 | 27.3 |
 
 One task over 2,000 JSON files went from over 30 s to 0.5 s.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+A task's lineage covers only its own input files. Skipping a file, or accepting a replaced one on resume, starts a new
+generation of its snapshot task, and only the tasks whose lineage then changes run again. A skipped file keeps its routing
+keys, so the positions of all other rows stay valid.
+
+A task that reports a bad file is split around it. Three attempts must agree on the file, and neither the driver
+nor the repeated snapshot task may contradict them. It is skipped once the
+rest of its set has finished, so that one recomputation covers all bad files of the set. A fetch task whose positions
+have only gained rows keeps its output files, and writes one more.
+
+Under a `LIMIT`, the snapshot and the scan advance in rounds, each larger than all before it and with its own layout.
+The scan may end early only if its tasks have written at least the limit's number of rows.

@@ -72,3 +72,33 @@ With that fixed, a task of 524 MB that would have taken 8 minutes was cut into n
 With the plan of a 220 GB job on 400 one-slot workers and tasks that take no time, the time from a stage's last result to the
 next stage's first task was 16 to 148 ms, 0.43 s in all over five boundaries, with the layout's commit on a local disk. Up
 to 60 ms of each is computation. That is 1% of the job's 50 s, so I left it.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+No event takes time in proportion to a job's files or tasks.
+
+| Work | How it is bounded |
+|---|---|
+| Loading a job, indexing a set's inputs, choosing a layout, verifying a set, freeing a job | A `Compute` command runs a function of immutable values in a thread, the oldest job's first, and the event loop waits up to 30 ms for it. Jobs of over 50,000 files have a second thread. A result whose inputs have changed meanwhile is discarded. |
+| Committing, deleting files | From 256 slots, up to four subprocesses run them. If one dies, or stays paused for 10 to 20 s, its commands are repeated. If it has another version of Partita, the driver runs them itself. |
+| Many jobs | An event advances only the jobs that it changes, and a timer event inspects eight. A backlog of reports or storage results shares one dispatch. The status of a large cluster is cached for 1 s. |
+| Dispatch | One event builds at most 64 assignments, or 256 for many jobs, and fewer if they list many files. The next follow once the sockets hold under 128 MiB. |
+| Workers' messages | Workers take turns: an iteration of the event loop reads up to 16 messages from each of 16 sockets, and handles messages for 5 ms. |
+| Speculation | A timer event inspects 1,024 running tasks, in rotation. |
+| Completion and loss of a set | Only the sets that changed are visited, 64 in one event. |
+| Garbage collection | Full collections wait until the driver holds under 1,000 tasks. |
+
+- A worker is alive while its socket has data, read or not.
+- A heartbeat states how many assignments the worker has received, so an old one proves nothing about a later attempt.
+- While 32 workers wait for their turn, it handles one heartbeat of each in 3 s, and all that report a problem.
+- If it is over 5 s behind a worker, it adds that time to the expected duration of the worker's attempts, and requests no prefix of a stage's tail there.
+- The driver sends a keepalive to each worker whose messages wait. After 15 s of silence a worker asks on a second connection
+  whether it is still registered, and reconnects only if it is not, or after 2 minutes.
+
+The report's `lost_attempt_count` counts every attempt that the driver gave up without a result.
+
+A thread of its own tells standbys through storage that the driver is alive, even if the event loop is blocked for up to a
+minute. The driver holds one entry per task, input file and bucket, about 4 bytes per row group, and nothing per producer
+and bucket.

@@ -49,3 +49,11 @@ The results took 35 bytes each.
 - A job reads all runs of the call, unless a task has fewer rows than the runs have blocks. It then skips blocks, as an iteration does.
 - Results are published when the call's stage is complete. A job that is cancelled before that leaves none, and a failed one needs `resume`.
 - One lost file discards its whole run. Entries of deleted texts stay until a purge, or until no job has used the call for 7 days.
+
+## Rules and limits
+
+The details behind [state.md](../docs/internals/state.md), for format version 5.
+
+The exchange of a cached [call stage](../docs/internals/optimizer.md#call-stages), which holds digests and results, becomes a run too. Its fingerprint
+covers the submitter, the function's identity, the call's constants and the `SET` statements. A stage without rows reads all runs of that
+fingerprint, which are selected, compacted and replaced after a loss like any others. An anti join removes their digests before the call.

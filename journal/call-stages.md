@@ -39,3 +39,11 @@ may have held no unit. A process chooses its devices once, so an executor keeps 
 The units were inside the function for 97.8%, 97.5% and 97.3% of the stage's 26 s, against a target of 90%. Each output equalled DuckDB's.
 With [growing batches](slow-functions.md), on a busier machine, they were for 96.8%, 96.3% and 96.8%.
 So no second task per unit and no further prefetch were built. No GPU was tested.
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+`physical/call_stages.py` rewrites each call that [needs a resource](../docs/reference/python-api.md#resources) or is [cached](../docs/internals/state.md#cached-results), once the exchanges are
+placed. The rows are exchanged by the SHA-256 of their arguments. One stage keeps a row for each digest, the call's stage turns its
+arguments into a result, and a left join returns that to the rows. Wide Parquet columns are fetched by position, before the call and after the join.

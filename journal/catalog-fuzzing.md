@@ -143,3 +143,40 @@ would also have passed a `sum` that turns an infinity into NaN.
 
 Seed 81502241 failed the value check: like `list_select`, `list_zip` pads with NULL structs that keep another row's fields. A join gave 5 of 30 rows.
 `clear_null_elements` now copies those members too. Of 55 expressions that can create a NULL struct, `list_resize` among them, only those with these functions or `list_where` hashed wrongly.
+
+## Rules and limits
+
+The details behind [fuzzing.md](../docs/internals/fuzzing.md), for format version 5.
+
+### Generators
+
+| Generator | Varies |
+|---|---|
+| `scalars` | The functions and macros of `duckdb_functions()`, in the output, as the payload of an exchange and as each kind of key |
+| `aggregates`, `windows` | Its aggregate and window functions, with orders, filters, groupings and frames |
+| `types` | The types of `test_all_types()` and some with parameters, nested, cast and as constants, in the same positions |
+| `parquet` | Files from DuckDB, PyArrow, Polars and arrow-rs: versions, encodings, legacy annotations and reader options |
+| `text` | CSV and JSON files, and their reader options |
+| `joins` | Join conditions and subqueries, on up to 2,100 rows a side, which selects each of DuckDB's join operators |
+| `clauses` | Nested `ORDER BY`, `LIMIT`, `OFFSET` and set operations, and other spellings of a query |
+| `selections` | Pipelines of deduplications, filters and unions over wide rows, in many phrasings |
+| `outputs` | Several `COPY` statements over common views, with the constructs of `nesting` |
+| `scripts` | Tables that are created, extended, replaced and dropped, and variables from them, with the constructs of `nesting` |
+| `recursions` | Each form of `WITH RECURSIVE`, with those constructs in its anchor, its step and its readers |
+| `nesting` | Many constructs inside each other, over partitioned, bucketed and drifting tables |
+
+### Execution
+
+Each seed also picks the bucket count, task size, broadcast limit, late materialization and size estimates, and whether the
+output is bucketed or sharded (`tests/fuzz/differential.py`). The tasks run in one process.
+
+| Seeds | How the job runs |
+|---|---|
+| Two in five | Through the real scheduler and commit protocol. `SchedulerConfig` is scaled so that a few kilobytes get merge levels, skew handling and compaction. Up to four faults are injected: out of memory, a crash before or after a task's commit, a driver takeover, and a lost or damaged file. |
+| Half of those | After a job over a different listing, whose [retained runs](../docs/internals/state.md) it may reuse |
+| Three in five | Without the scheduler, with random cuts, merges and divisions of tasks |
+| One in ten, instead of the above | If a Delta table can hold the result: it writes a table, deletes one of several data files, [refreshes](../docs/internals/refresh.md) the table and reads it back |
+| About one in three | With the memory buffers and all of `model/thresholds.py` scaled down, so that small tables take the code paths of large ones |
+| One in three | With the read path of a network mount |
+
+With `--storage DIR`, jobs with Parquet output run on that cluster instead, without injected faults.

@@ -130,3 +130,16 @@ Every source change since 0.2.0 was read by someone who had not written it, and 
 Left: `partita explain` gives a traceback for non-ASCII SQL if Python's UTF-8 mode and locale coercion are both turned off.
 `StageQuery` decides in two places, by the same size, whether wide values are replaced by references and whether they are
 restored; a change to one condition must change the other.
+
+## Duplicated and dead code at 82,000 lines
+
+The target was 70,000 lines. Vulture, Ruff's unused-argument rule, and scans of the syntax trees for unused defaults, attributes, similar functions and
+repeated statements found under 100 lines to remove. The rest of the gap needs features to be dropped.
+
+| Candidate | Result |
+|---|---|
+| Five fsspec file systems for DuckDB | They share `PythonFileSystem`. With one duplicate predicate, that saved 28 lines. |
+| `UnionAll` and `Recursion` have four equal methods | Kept. A common dataclass would reorder the fields of one, to save about 10 lines. |
+| Helpers for concurrent I/O | `files/parallel.py` is the only one, and both storage backends call it. The other thread pools pipeline a stream, bound memory or blocked reads, or are reused across batches. |
+| Three kinds of write verification | Kept. `PosixStorage.write_file` compares a record with its bytes in memory, `WriteVerifier` hashes a stream with direct I/O, and the commit reads footers later from another machine. |
+| Fields that no Python code reads | They decode earlier formats, DuckDB's plans or Delta logs, or feed reports and the web UI. |

@@ -88,3 +88,41 @@ as large as its broadcast input, in a task that ends inside a file. Such a stage
 - Three short jobs lose to DuckDB by about their start-up and commit, 0.7 to 0.9 s. `host_statistics` spends 27 of 30
   sampled seconds inside DuckDB's own Parquet reader. `vocabulary` spends 4.6 of 5 stage seconds in its scan. `narrow_rows`
   has stages of 0.3 s for the sample, 0.8 s to assign ranges and exchange, and 1.0 s to sort and write; DuckDB needs 2.0 s in all.
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+A job exchanges the keys and positions of its rows, and then reads the other columns for the survivors.
+`--late-materialization` is `auto` (choose by cost), `on` (use the cheapest plan that has a fetch) or `off`.
+
+One rule decides this. It traces each value to the Parquet row that it comes from, costs a fetch above each operator that
+keeps that row, and takes the cheapest plan. So the phrasing of a deduplication does not matter:
+
+| A value keeps its row through | Example |
+|---|---|
+| Top-k per key, windows and `LIMIT` | `QUALIFY row_number() OVER (...) <= k`, `DISTINCT ON`, `count(*) OVER (PARTITION BY host)` |
+| Aggregates that choose one row | `arg_max(p, time)`, `first(COLUMNS(*) ORDER BY time)`, `list(p ORDER BY time)[1]`, `max({'time': time, 'page': p})` |
+| Structs that the query packs and unpacks | `unnest(arg_max(struct_pack(url, text), time))` |
+| Joins and subqueries, on a side that is not padded with NULL | A self-join on an aggregate, `IN`, `NOT EXISTS` with `unnest`, `LEFT JOIN ... IS NULL` |
+| Views, CTEs that are read twice, `UNION ALL`, `UNNEST`, filters and projections | A new crawl with an old one |
+
+Any other wide value, such as a result of `string_agg` or a JSON column, can be written to one exchange with a row id instead. The
+fetch is then a join with that exchange, except in a Delta table. The search starts at the output and has a fixed budget.
+
+A position travels without
+the values that the fetch can compute again cheaply. Results of Python functions, costly keys and summaries of a wide
+column, such as `md5(text)`, travel with it if the first pass needs them.
+
+| The query | Decodes the wide column |
+|---|---|
+| Only returns it, or filters on it after the last deduplication | Once |
+| Needs a summary of it for a deduplication: a filter before it, a key such as `md5(text)`, or the NULL test of `arg_max(text, time)` | Twice. The planner exchanges the column instead if the filters keep under about a sixth of its bytes. |
+| Groups by it, or breaks ties by it | Again for the rows whose hash repeats or whose narrow sort keys are tied. Only those rows exchange it. |
+
+`arg_max` skips NULLs, so separate calls may choose different rows, and only the widest one is fetched. Pack the columns
+into one struct, or use `arg_max_null`. For a wide key, the planner assumes that a fifth of the rows repeat; if most do,
+`off` is faster. A join whose key is the wide column exchanges it; a join on its `md5` does not.
+
+The plan checker verifies that every position comes from a scan of the fetched source and cannot be NULL. The fetch
+fails the job if a file has changed since its snapshot. [Performance](../docs/performance.md) has the timings.

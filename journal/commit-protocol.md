@@ -171,3 +171,20 @@ Not reading the specification back after the submitting rename saved about 50 ms
 
 The target was 1 s. The requests no longer grow, but the listing and `_manifest.json` do, which has an entry for each of
 the 800,000 files. Writing its input section in advance would need an append operation, and was not tried.
+
+## Rules and limits
+
+The details behind [saved-work.md](../docs/internals/saved-work.md), for format version 5.
+
+### Submission
+
+Submission builds the job's records in a private directory and renames it to `jobs/ID`. If someone removes those records, the id is
+free again. Task records, cached plans and commands therefore carry a *submission id*, so that nothing of the earlier job counts.
+
+### Cleanup
+
+A final job's directory is renamed into `trash/` and deleted, so a late attempt gets `ENOENT`. A replaced output follows 10 minutes after the commit;
+a file that its manifest does not list stays, and `gc` reports it. Cleanup selects only names with one of Partita's random tokens, and follows no symbolic link.
+
+`partita gc` finishes interrupted cleanups, and after the retention period (7 days by default) expires failed jobs and removes logs and
+listings. Expiry competes with resume for a decision record, so `gc` is safe while the cluster runs.

@@ -61,3 +61,45 @@ thread ran on through the link. `signal.raise_signal` stops the calling thread.
 In the same run a woken executor logged a commit as won after the job's cleanup had begun. It held a descriptor of the job
 directory, which was already in the trash with the winner's manifest deleted. Nothing reads the trash and the job's outcome
 is final by then. The test for "after cleanup" now waits until the deletion is complete.
+
+## Rules and limits
+
+The details behind [control.md](../docs/internals/control.md), for format version 5.
+
+### Handshake
+
+Both sides prove that they hold the cluster's secret, which is never sent (`control/authentication.py`).
+
+| Sender | Bytes | Content |
+|---|---|---|
+| Server | 40 | `PARTITA\x01` and a nonce of 32 bytes |
+| Client | 64 | Its own nonce and its proof |
+| Server | 32 | Its proof |
+
+The proofs and the frame key of each direction are the HMAC-SHA256, under the secret, of a label, the greeting and the client's nonce.
+The sizes are fixed, so nothing from an unauthenticated peer is parsed. A handshake times out after 5 s. The control port and the web port
+each keep at most an eighth of the descriptor limit pending, and at most 2,048, by closing the oldest.
+
+A node or client with another Partita version, or a worker with another DuckDB version, exits with the reason.
+
+[Further schedulers](../docs/internals/scheduling.md#several-schedulers) have no port. A worker names one after the handshake, and the driver passes the socket and its keys to that process.
+
+### Takeover
+
+The highest epoch record names the active driver. A standby commits the next record in these cases (`driver/election.py`),
+and the replaced driver becomes a standby.
+
+| The active driver | Takeover |
+|---|---|
+| Refuses connections | At once |
+| Is silent, and has not recorded on storage that workers still reach it | After 5 s |
+| Answers, but has been without storage while the standby had it | After 5 s |
+| Answers, but its test write fails or has blocked for 20 s, while the standby's succeed | After 10 s |
+| Answers, but workers report that they cannot reach it, and none does | After about 20 s |
+| Has an epoch record that is lost or unreadable on otherwise working storage | At once, also by the same driver |
+
+A worker whose driver is silent for 2.5 s looks for a newer epoch record. From 5 s on, it tells the standbys through storage.
+If workers reach no driver, each driver waits four times as long before each further takeover, so that one lasts long enough to apply the stall timeouts.
+
+On a full file system, a driver writes its epoch record into one of four reserved blocks, which are replaced once there is space.
+That needs a file system that overwrites in place, such as ext4.

@@ -116,3 +116,49 @@ A task costs the driver about 1.2 ms in all. The fetches of `hundred-jobs` are 1
   - Each process caches its statuses once a second, and the driver concatenates them.
   - With 16 processes, the 267 CPU seconds would be 17 s each, against 67 s of work. That is arithmetic, not a measurement.
 - **Fetch tasks of 10 GiB** on the largest clusters, which would halve their task rate.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+### Sharing
+
+A free slot goes to the job with the fewest busy slots relative to its weight, 2 to the power of `--priority`. A task goes to
+the worker with the most free slots. Workers may join or leave at any time; a stage's layout reflects the slots that were
+present when it was decided.
+
+Among jobs of one priority, the one with the least estimated remaining work comes first, with those that share its reads.
+The others keep a quarter of their shares, and together at most those of 1.5 jobs. A share under one slot is given over time. A job without an estimate, such as a new one, keeps its whole share.
+
+A small job does not wait for a full cluster. While it has no slot and has used under 3 slot-seconds, it *borrows* one for
+each task of up to 64 MiB, under a `LIMIT`, or in a fetch of up to 10,000 rows. The task runs beside an attempt of equal or lower priority that has run for 0.5 s,
+as the worker's only attempt beyond its slots. After 1 s the lender commits a [prefix](../docs/internals/scheduling.md#prefixes), and after 8 s it is stopped.
+A job that would wait for a slot of equal priority for over 4 s, and for longer than it has run, borrows again or has an attempt commit a prefix.
+One that has used its share does not borrow while three others have less remaining work.
+
+A job also preempts the newest attempts of jobs of lower priority. They are stopped within 0.2 s, except that one of over 5 s
+has 5 s to commit a prefix. The job takes no more than its share, and at most a sixteenth of the slots or 16, whichever is more. It gets the rest of
+its share as tasks end, as does a job of equal priority. If its tasks need several slots each, it preempts for only one.
+
+### Assignments ahead of time
+
+A worker queues one assignment for each slot that a job holds on it, or two for a job of over 50,000 files. When an attempt
+ends, the same job's oldest queued assignment starts, so slots stay busy while the driver is behind, paused or replaced.
+Only the driver moves slots between jobs. A queued assignment is no attempt and no busy slot, and its loss costs nothing.
+
+Tasks are queued once their set has a committed task, or a rate from 15 s of progress. Retries, groups, tasks of several slots and shared reads never are.
+
+| The driver recalls queued assignments when | Which |
+|---|---|
+| A slot is idle, and the job has no other task | Those that would start last |
+| The job exceeds its share while another waits, or a retry or an urgent duplicate needs a slot | Whole queues, 256 to 2,048 assignments every 0.2 s |
+| A queue has stood still while half of the job's slots advanced (longer if it has under five slots), or its worker is slow, silent or unhealthy | That queue |
+| The job is cancelled, fails or loses a file | All, before any attempt is stopped |
+
+A worker returns its queues by itself when it drains or an attempt fails. A recalled assignment that a heartbeat lists has started
+during its predecessor's commit, and becomes an attempt. After two losses of a worker, the task that was next in its queue is no longer
+queued, and nothing is queued behind one that was running, so the right task is blamed.
+
+On more than 256 slots, tasks grow so that the driver keeps up. A stage is planned for 1.5 times its job's share of the
+slots, its smallest tasks grow with the cluster to at most 2.5 GiB, and a wave has no more tasks than the driver can start
+while one of them runs. From 32,000 to 64,000 slots of one scheduler, the smallest and largest sizes double. Stages with Python functions are exempt. From 80 slots for each job, a worker gets up to 16 tasks at once.

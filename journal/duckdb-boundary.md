@@ -86,3 +86,16 @@ job is as safe with the check of the finished plan.
   orders and three inputs, 58 failed where DuckDB succeeds, such as `lower(s) <> ''` and `s LIKE '1'`. Each guard is now
   printed as a `CASE`, and four remain: a guard that can fail itself and follows its cast. A subquery with `OFFSET 0` for
   each cast was rejected without a timing, since it keeps `ts::DATE = ...` from pruning row groups.
+
+## Rules and limits
+
+The details behind [exchange.md](../docs/internals/exchange.md), for format version 5.
+
+An executor keeps one in-memory database for each set of `SET` statements, and closes it after an error. It computes on one
+thread, installs no extensions, and disables the optimizers `top_n_window_elimination` and `window_self_join`, which have returned
+wrong rows for NULL ordering keys and for filters on files. It sets `parquet_can_have_nan` and disables `statistics_propagation`, because float statistics
+may omit NaN.
+
+Check `duckdb_adapter/private_interfaces.py` when upgrading DuckDB: `_submit` binds a query
+only once, and `_register_arrow_source` registers an Arrow stream with a row count for join ordering. DuckDB ignores the length of
+strings when it picks a join's build side, so beside a wide input the other row counts are scaled down by width.

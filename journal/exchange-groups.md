@@ -83,3 +83,33 @@ so they are formed only on a network mount, and by price.
 - Whether groups of 32 slots beat levels on 400 machines. [On 12 machines of 8](exchange-on-machines.md), they lost, or tied if opens were slow. A stage of one wave waits for its slowest worker, and
   a lost worker costs one group's duration, about 40 s. Levels alone are a641af26, or `min_group_slot_count` above any worker's slots.
 - Groups of two waves would let one group's copies fill the slots of another's last merges, for twice the local disk.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+A *group* is one task, with one manifest, whose one-thread *subtasks* share the slots and the local disk of one worker. It writes
+one or two files for each slot, with disjoint key ranges. So 400 workers exchange through 400 × 400 opens, whatever their slots.
+
+| Kind | First subtasks, which write to local disk | Then |
+|---|---|---|
+| Merge group, in a merge level or a retained run | Copy the blocks of the group's key range from each file | Each merges one key range into a file on storage |
+| Scan group | Run the stage's SQL on some row groups | The same |
+
+The scheduler prices groups beside ordinary tasks and levels, and commits their boundaries in the layout, so any worker writes the
+same files. It forms them only on a network mount, and never for [fixed tasks](../docs/internals/scheduling.md#fixed-tasks). A scan group needs a stage with one input, no
+Python function and no `LIMIT`, that writes one hash exchange. `--task-size` prevents scan groups. A set of groups must save the latency
+of a stage, so small jobs get none.
+
+| Rule | Value |
+|---|---|
+| Slots of a group | The most that workers with nine tenths of all slots have, and at least 4. Smaller workers run no group. |
+| Local disk | At most 2 GiB of decoded rows for each slot, compressed like the exchange |
+| Start | On any free slot. The group grows as the worker's other tasks end. A second group needs a quarter of its slots. |
+| End | Once its last merges run, its idle slots go to other tasks. |
+| Another job below its share | It gets single slots of the group within 0.2 s. The newest subtasks are stopped, and run again. |
+| A key larger than a slot's share | Several tasks or subtasks divide its files, so its readers can be divided too. |
+| A subtask crashes, or has a storage error | It runs once more before the group fails. |
+| Out of memory, a full local disk, a bad input file, a second failure by crash or lost worker, or a scan of over 16 minutes | The group is split into ordinary tasks. |
+
+A group commits no prefix. After any outcome it removes its local files, and after a failure also those on storage.

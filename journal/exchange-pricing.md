@@ -41,3 +41,24 @@ files took 16 to 18 s, not 3. I first blamed the small number of producers, then
 
 Opens fall with the task size to the power of 1.5. Whole rows in tasks of 4 GiB needed 98 million opens, and 62.5 million
 in tasks of 5 GiB.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+P producers and C consumers need P × C opens. Once those take 0.8 s, the scheduler prices zero to three merge levels and
+takes the fastest. Each level adds the latency of a stage, and reads and writes every decoded byte once more. An open costs the bytes
+that all slots would process meanwhile, and at least 512 KiB. The job's earlier tasks measure these figures:
+
+| Figure | Nominal | Measured by |
+|---|---|---|
+| Opens a second | At most 12,000 | On a network mount, the snapshot's waits beyond its round trips, from 1,000 files on |
+| Latency of a stage | At least 0.8 s | On a network mount, 12 times the commit of a snapshot task, up to 5 s |
+| Bytes a second of a slot | At most 64 MiB | The waits of scans, beyond one such latency for each written file |
+
+A task that exceeds its memory reads its key range in sub-ranges, and decodes one extra block of every file for each of
+them, so those blocks are priced too. Small slices are therefore merged, and large ones are read in place. A broadcast input is merged by the same rule.
+
+A stage with that many opens gets fewer, larger tasks, until its opens take as long as its computation, unless more tasks are 3 s faster
+despite their merges. More than 100 small producers are combined too. On a network mount, a scan that writes a hash exchange gets the
+task count with which it and its consumers end first.

@@ -42,3 +42,24 @@ cores of a busy machine, with equal outputs:
 
 Delta tables have no fallback. An overestimate causes no switch. The second plan does not use the measured size, so a job
 that keeps half of its rows gets the plan for all of them.
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+A sample can miss the rows that pass a filter. That is costly if the plan then exchanges wide rows, broadcasts a join side
+or sorts in one task. If such an exchange could exceed both 256 MiB and twice its estimate, the client plans the same bound
+query again as if no filter or join removed a row. It stores that *fallback* in the plan if it avoids the exchange, and
+`explain` notes the limit.
+
+The driver switches once the exchange's committed tasks exceed the limit, provided that its projected size costs more than
+the fallback's additional reads and the task time spent so far (`scheduler/fallback.py`).
+
+- The switch is an adaptive record, so a later driver or `resume` continues with the fallback. A job switches at most once.
+- The job keeps its id, listings, snapshot, clock, random seed and published retained runs. All other stages start again.
+- The fallback's stages are named `fallback-stage0` and so on. The two plans share no other task record than the snapshot's,
+  so a driver that has missed the switch still assembles a complete output from one plan.
+- `status`, the web UI and the report's `fallback_reason` show the switch. Their figures omit the abandoned stages, whose
+  files stay until the job ends.
+
+A Delta table and a scan under a `LIMIT` have no fallback. A filter that keeps fewer rows than estimated causes no switch.

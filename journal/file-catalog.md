@@ -96,3 +96,20 @@ tasks exceeded the 5,000 files that a descriptor limit of 20,000 allows, so it m
 A first run over those 8,000 files of 760 MB moved 2.6 GB over the network, including its output, before and after the
 higher limit. MooseFS appears to read such a file whole for the narrow columns too. The key scan takes 4 ms and the fetch
 7 ms of CPU time per file, and opening is about a tenth of their wall time. Most of the rest is decoding and encoding.
+
+## Rules and limits
+
+The details behind [architecture.md](../docs/internals/architecture.md), for format version 5.
+
+After planning, the client lists all inputs again, and plans again if one has changed. It cuts growing inputs at a watermark
+of change times (`sources/resolved_inputs.py`). A large listing has inode numbers instead of versions, and its files must
+not be newer than `Plan.watermark_ns`.
+
+A snapshot task revalidates each name, calls `stat`, and checks the submitter's permission unless the client has. It opens
+only the files whose version no catalog holds. A catalog has the footer hash and row groups of each
+file of one source that passed the content checks, and the driver replaces it after each snapshot. Any glob over the same
+files uses it. Without it, a job opens every file. A row's identity across jobs is its row number and `FileSnapshot.version_id`,
+which covers the file's path, version and footer.
+
+The driver holds no object for an input file. Listings and snapshots stay encoded in blocks (`model/packed.py`), from which it cuts
+each task's bytes. The snapshot task adds the columns that the scheduler needs, and its part of the manifest's `inputs`.

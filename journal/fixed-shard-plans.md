@@ -47,3 +47,17 @@ The first query's rows were equal in all ten runs. The second still gave four re
 tests passed: a stage whose only top-k or window is a narrow query counts as row-wise, so it was not fixed, in the release either.
 `Stage.combines_rows` covers it. 501 queries of the fuzzer's generators then gave equal shards under two sets of options, slots,
 memory and faults.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+Ties and floating-point sums follow task boundaries, batches and spills. In a job with `--shards`, the stages up to the last
+one that combines rows, and their merge levels, therefore depend only on their input.
+
+| Decision | Rule for fixed tasks |
+|---|---|
+| Plan | No tuning option and no sample. An exchange's limit alone triggers the fallback plan. |
+| Sizes | 1 GiB per task, no storage latency, and as many slots as the square root of the stage's MiB, at least 32 |
+| Splits | None, whether a task is slow, lacks memory or meets a bad file. After a memory failure it gets more slots. |
+| Memory budget | That of 1 GiB on every worker. If DuckDB exceeds it, the attempt starts again, alternately with smaller batches and twice the budget. |

@@ -329,3 +329,41 @@ expected. They published 151 table versions.
 - The summary lists 262 recomputations without a cause. All were the first of their task, in 7 jobs that skipped a damaged input.
 - Unexplained: the `run` of `c42-2-6-0` returned 55 s after its commit, when the faults had ended. Its output was exact.
 - Not exercised: a lost exchange file or retained run, inputs above 0.9 GB, and a power loss of a client.
+
+## Rules and limits
+
+The details behind [testing.md](../docs/internals/testing.md), for format version 5.
+
+`tools/chaos` imports nothing from Partita. Its clients run the `partita` command: they submit, wait, poll the status,
+cancel, resume, kill and repeat a command, race for or overwrite a path, read one job's bucketed output in the next, run
+without a cluster, and run `gc`. They also refresh, append to and vacuum Delta tables, skip bad files, share reads, preempt
+each other and act as several users. A reader polls each output path throughout.
+
+| Promise | The checker reports |
+|---|---|
+| P1 | A listing that differs from the manifest; an output that vanished or changed without a committed `--overwrite`; a poll after exit code 0 that found no output; a Parquet file beside the output that a `**` glob would read |
+| P2, and one `now()` per job | Column names, types, a row count or a sum of row hashes that differ from plain DuckDB's; a failed `verify` |
+| P3 | An attempt that executed although it was dispatched after its task's commit; a recomputation without evidence of a loss |
+| P4 | A valid job that was refused, failed for another reason than a stall, or never finished; a traceback; a driver or worker that crashed |
+| A missing input or a taken path is named | An error message without that cause |
+| P5 | Output of a job that did not commit; an invalid job that was not refused or did not fail; a task of a refused job |
+| F3 | Two winners for one task; a task that committed beside its children |
+| Outcome | Exit codes and statuses that contradict each other; a job id that was accepted with other settings or a new input file |
+| Cleanup | Intermediate files or a replaced output after `gc` |
+| [Output format](../docs/internals/formats.md#output-directory) | Rows out of order under `ORDER BY`; a zero-row file beside others (the workload has no `--shards`, which may write one); row counts that PyArrow reads differently; a file name without the commit id |
+| [Report](../docs/reference/cli.md#the-report) | A missing report; a wrong state or row count; an unbalanced ledger |
+| [Table versions](../docs/reference/delta-tables.md#commit) | A version that vanished or changed, or whose rows are not its job's; a committed job without exactly one version, or another job with any |
+| [Bad files](../docs/reference/inputs-and-outputs.md#bad-files) | Other skipped files than those that the client damaged |
+| [Users](../docs/operations/deployment.md#users-and-the-trust-boundary) | Another user's cancel or overwrite, or an unreadable input, that was accepted; a mode bit despite the umask |
+| One driver per epoch | Two drivers that took the same epoch |
+
+P3, F3 and the epochs are read from the nodes' debug logs. `tests/chaos` shows that each rule can fail.
+
+An observer keeps a second link to each saved file. A recomputation passes only with one of these findings about that task:
+
+| Finding | Condition |
+|---|---|
+| Its record or file is unreadable | After the faults, once every chunkserver has registered and scanned its disks |
+| It was unreachable | Before the rerun, the master knew no copy for 40 s while other chunkservers were connected |
+| Partita had deleted its file | A later stage lost a file in one of the first two ways. A needless rerun in such a job would pass. |
+| Its input has changed | An earlier stage had a lost or restored file |

@@ -36,3 +36,11 @@ alternating runs:
 
 On uniform data the filter's own code takes 0.04 s (payload) and 0.01 s (keys). The rest of the 5% difference in the first
 row is unexplained. Holding a segment may push batches out of the CPU cache.
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+Before a deduplication, a top-k per key or a filter on `rank()` or `dense_rank()`, each producer drops the losing rows of
+keys that are frequent in its output. It does the same for repeated keys on the right side of a semi or anti join. Rows
+of other keys are not touched. The [scheduler](../docs/internals/scheduling.md) handles the remaining skew.

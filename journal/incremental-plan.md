@@ -161,3 +161,64 @@ a correct estimate. None of these runs was profiled.
 - An origin for `unnest` and `map_batches`, whose wide outputs still rewrite the table.
 - Retained results of a Python function between two deduplications.
 - Writing the table's run on the night that writes its rows. The first refresh scans all hidden columns: 0.3 to 0.4 s here.
+
+## Rules and limits
+
+The details behind [refresh.md](../docs/internals/refresh.md), for format version 5.
+
+### Stages
+
+| Stage | Reads | Writes |
+|---|---|---|
+| Derive | The new files of each input | Narrow values, by the key that the core needs first |
+| Scan the table | The hidden columns of its new files | Identities, by their stored key hash |
+| Core, ending in `Difference` | One key range of all runs | The rows that only one side has, by position: one exchange for each stage below (`fuse_exchanges.py`) |
+| Fetch | The pages with added rows | New files |
+| Copy | The table's pages with rows whose carried values changed | New files |
+| Update | The stale positions of some files | Deletion vectors, and rewritten files |
+
+Each task of the last three stages leaves a file. They get one task for each file of the table's size, and more only while
+the opens of all tasks take less time than one task computes.
+
+The scan of the table ignores deletion vectors, so it is a derivation of immutable files too. Each new vector is exactly
+the rows of its file that nothing matched. A deleted row that the query selects again leaves its vector, without a fetch.
+
+### Identity
+
+Data files have these `UBIGINT` columns, which are not in the table's schema (`identity.py`).
+
+Each branch of a union has its own origin and projection, and so do the unmatched rows of a left join. Rows are numbered
+only if the planner cannot prove them unique. Without such keys, or if a later query lacks them, both sides are routed by origin.
+
+`optimizer/fingerprints.py` ignores aliases, ids, estimates, paths and unread columns. It includes whether a missing column
+is read as NULL, and the pinned options of a CSV or JSON reader. `RESULT_VERSION` is the only
+link to a release: increment it when Partita or DuckDB computes another value from the same row.
+
+### Filters
+
+| Filter | Runs in | A changed constant costs |
+|---|---|---|
+| Any other range test, or anything with the clock | The core | Nothing |
+| Before the first join or grouping: an equality or pattern; a narrow range test before a costly call such as `md5(text)`, until it first changes; any filter before a Python call | The derivation | A scan of the derivation's columns |
+| One that reads a wide column or calls Python, after the last grouping | The projection | A rewrite of the table |
+
+Filters of the last kind are part of the projection's fingerprint, so the table stores no length or score. A rejected row keeps
+only its identity and the number of the filter that it failed (`rejected_by`), in a `rejected-*` file outside the log. Such a
+filter stays in the core if it was added after the table was written, or if there are more than 64 and it calls no Python
+function. So does one that has changed once and has a bound on a narrow value, such as a date.
+
+A later filter that can fail follows them into the projection. If it compares a narrow value with constants, as
+`CAST(day AS DATE) >= '2027-01-01'` does, the core compares under `TRY` and the projection only evaluates the value, so
+the constants may change.
+
+An expression that moves below a filter or join runs under `TRY`, and fails the job only if such a row reaches its original
+operator. A Python call never moves down.
+
+### Stored choices
+
+Estimates choose the origin, the late filters, the digested keys and the comparison keys of a new table. The version's
+manifest records them as a `RowLayout`, and `division.py` repeats them for as long as they let rows be reused. File names
+end in the layout's tag, which covers the comparison keys. A file without it, such as another program's, is removed and its
+rows are written again. So is one that is missing or has another size.
+
+Sampled widths also decide whether a filter that can fail gets an early copy. A stored late filter that is such a copy is derived again from its original.

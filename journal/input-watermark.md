@@ -122,3 +122,22 @@ Before a missing file is skipped, three facts exclude a stale view on all nodes 
 | It is on the device of the job directory, or has a file that is newer than the missing one | A snapshot of the file system |
 
 On another mount than the storage directory's, a directory's newest file or a whole directory can therefore not be skipped.
+
+## Rules and limits
+
+The details behind [architecture.md](../docs/internals/architecture.md), for format version 5.
+
+`files` is the interface to a job's inputs. `select_store(path)` returns an `ObjectStore`, which lists directories, reads
+versions, and opens one version of a file for ranged reads. `files/posix` holds direct I/O, revalidation and the checks of mounts, and `files/s3`
+the requests. Delta logs and manifests go through the `FileTree` of `storage/trees.py`, on both.
+
+In `sources`, `formats` and `execution/scan`, `make lint` refuses direct file-system calls and imports of the backend. The
+exceptions are marked `noqa: TID251` or listed in `pyproject.toml`. DuckDB opens some files by path itself, as when it resolves
+a Parquet or JSON schema.
+
+Every open compares the file's `ObjectVersion` and footer hash with the snapshot, and after its last read a task asks the
+file service again: through the descriptor if it still holds one, and otherwise by path. A file that has changed fails the job by name.
+
+MooseFS reports a write up to a second late, so there a manifest lists the files that its task read in the last 1.5 s as a *pending
+check*. A later task of the same executor and stage runs it. The set `stageN-check` runs the rest beside the later stages, after a delay in
+the scheduler. The commit and the retention of a run wait for that set.

@@ -29,3 +29,18 @@ the output although it revalidated. Revalidation cannot bypass a cache in a FUSE
 | **The attempt creates a file in a directory that the driver removes** | Chosen. Only the server can answer a create. Two requests instead of one; not timed. |
 
 The seed again proves nothing, so a test emulates the cached entry with a symbolic link. It fails with revalidation alone.
+
+## Rules and limits
+
+The details behind [saved-work.md](../docs/internals/saved-work.md), for format version 5.
+
+If the last stage has 64 tasks or more, or writes a table on a network mount, each winning attempt links its files into a *staging directory*. The driver then:
+
+1. Renames the directory, so that no further link finds it.
+2. Removes the links of recomputed or compacted files, and the files of losing attempts. An attempt links only after it has created a
+   directory in `link-permit-COMMIT`, which the driver removes first, so no cached entry can lead it into the output.
+3. Links what is missing, and reads back the footers of those files and of 64 others. After one mismatch it checks all, and their
+   tasks run again. Of an output of up to 16 MiB and 64 files, it checks every byte.
+4. Adds `_manifest.json` and fsyncs.
+
+After a takeover or an error, it links every file into a new directory instead. It always links the files under 8 MiB of a `PARTITION_BY` output.

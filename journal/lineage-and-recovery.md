@@ -50,3 +50,37 @@ could never get past such a file, even after a resume; a resumed run then used a
 71 jobs of 13 queries were interrupted under 0.2.0 (bfb83f3) and continued under 427a74b: 58 local runs, killed after 9 to 36
 committed tasks or after the commit decision, and 13 jobs of one cluster. They covered Parquet, CSV and JSON input, both
 shuffles, ordered and partitioned output, and a pinned clock. All resumed, recomputed no task and matched DuckDB.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+### Lineage and deletion
+
+A complete set has a digest of its task ids and file checksums, and each manifest records the digests that its attempt
+consumed. If a recomputed file has its old checksum, the digest is unchanged and the consumers stay valid. Otherwise all
+consumers of the set run again.
+
+A set's files are deleted once its consumers and their consumers are complete; until then, the loss of a consumer's file
+would need them. If they are needed after all, the set is recomputed. Everything else is deleted when the job ends.
+
+### Checks before the commit
+
+Each set is verified when it completes, and again after any recomputation upstream. A failed check fails the job.
+
+| Check | Condition |
+|---|---|
+| Coverage | Under every routing key, the tasks take each input file exactly once, and only divisible inputs are divided. |
+| Lineage | Every manifest consumed the current content of its inputs. |
+| [Row ledger](../docs/internals/ledger.md) | The rows that the tasks got from each input add up to the snapshot, or have the count and fingerprint that the producers computed. |
+
+### Recovery
+
+A new driver reads the job's layouts and task records, and adopts the attempts that workers are running or have queued. A worker
+looks for the manifest before it runs any task. Every 500 task records are also
+copied into one checkpoint file, so recovery opens few files. A damaged task record or layout, including one with an unknown
+format version, is replaced by a new generation.
+
+A driver that loads a job without a job directory creates it again, and all tasks run again. The job fails instead if the
+directory held files of Python functions. Drivers discover jobs by their directories, so 30 s after it becomes active, a driver
+fails each unfinished job that has none and that no client has named. Such a job can be resumed.

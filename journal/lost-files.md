@@ -106,3 +106,27 @@ every second kill. All outputs were exact.
 
 Left: with one copy, a server that is frozen for over 41 s causes recomputations that its return would have made needless. A
 driver that never lives for 8 s reaches no verdict on a blocked file.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+One worker's report never causes a recomputation while others can be asked, because its mount may be stale or hung.
+Workers report each read that fails or has blocked for 5 s, and the driver repeats that read.
+
+| The file is lost if | Time |
+|---|---|
+| The driver finds it missing, or of another size | At once |
+| The driver's read gives an I/O error three times, each followed by a successful write | Three of the mount's timeouts |
+| The read has not succeeded for 41 s, including 7 s in which the driver tried it and could write | Under a minute, whatever the mount's timeout |
+| Two workers find a wrong checksum, or one finds it twice and no other can run the task | One retry |
+
+Workers keep the age of a blocked read, so a takeover restarts only the last 7 s. An outage causes no recomputation, but a
+file whose servers alone stay unreachable for 41 s counts as lost.
+
+Only the running attempts whose key ranges overlap a lost file are stopped, and other tasks keep starting. After each loss
+the driver samples 256 further files in the background, until a sample finds none lost. No job waits for a check.
+
+Two checks prevent losses. An exchange file whose write took 0.25 s or more is [verified](../docs/operations/file-systems.md#moosefs-3-tested) like an output
+file. The driver reads back the first commit of each worker, and again after a loss, so a worker that writes to a stale copy
+of the storage is quarantined.

@@ -35,3 +35,16 @@ the metadata after a change (23 ms for 62 packages).
 
 **A missed call.** `VALUES` became SQL text during lowering, so a call in it was in no expression, and its job failed. Such rows are now an `UNNEST` of
 one list per column. A comparison of `Stage.function_names` with the stages' SQL, for about 60 query shapes under four settings, found no other case.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+A stage's *requirements* are the Python version and the package versions and resources of the functions that it calls. Each worker
+announces its installed packages, and again within seconds of a change. For each distinct set of requirements the scheduler keeps
+a group of the matching workers, indexed by free slots; requirements that the same workers meet share one. Dispatch, duplicates, preemption, shared reads and task sizes use that
+group, so a stage without functions runs on every worker. In a group with resources, a slot is free only if its units are. Such tasks are never
+queued and borrow no slot, and a worker with free units queues no other task while one waits. A stage that waits for several units reserves them on one worker.
+
+An executor compares the packages on disk before and after each task, and a difference fails the attempt. A job whose next
+task has no matching worker is `stalled`, and its status names what the closest worker lacks.

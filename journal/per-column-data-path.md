@@ -77,3 +77,39 @@ interleaved rounds on a busy machine; the quartiles lie about 10% to each side.
 
 The last two miss the target of 5%. DuckDB decodes and encodes them, at about 7 and 6 ms for each row group. Adding
 them to the table of PyArrow's types would remove that; one query for several row groups would help every type.
+
+## Rules and limits
+
+The details behind [architecture.md](../docs/internals/architecture.md), for format version 5.
+
+DuckDB evaluates every expression, and defines the values that a file holds and the Parquet type of each output column.
+Wide columns that a stage only repeats pass around it: its query returns row indexes and the computed columns. `explain`
+lists them as "not copied through DuckDB". Such a scan is *streamed*: DuckDB selects positions by the narrow predicates, and
+receives Arrow batches. So is a stage's first scan if it is mostly long text, unless a limit or a selective join lets DuckDB
+skip rows. A streamed scan, and every fetch, chooses a decoder for each column of each file.
+Other scans use DuckDB's reader. Every output chooses an encoder for each column, and assembles row groups from their chunks.
+
+| Column | Decoder | Encoder |
+|---|---|---|
+| `VARCHAR` or `BLOB` that averages 320 bytes or more, in chunks of at least 256 KiB | `parquet/text_reader.py`: views into the decompressed pages | From 512 bytes, `parquet/text_writer.py`, for zstd and Snappy |
+| A type in `execution/parquet/types.py`, also inside lists, maps and structs | PyArrow, if the file stores exactly the planned type and the reader options change no value | PyArrow, for zstd, Snappy and no compression |
+| Any other, a hive key, or one that the decoders above reject | DuckDB | DuckDB |
+
+A fetch selects its rows before it validates or converts them. Where the gaps between them could hold 15% of a column
+chunk's pages, `parquet/page_selection.py` finds the pages, from the offset index or else from all page headers. The decoder
+then reads only those, and the dictionary if they use it, as a smaller Parquet file. The headers' row counts must add up to
+the footer's; an offset index must agree with all headers between each selected page and one end of the chunk, or in
+Partita's own files with those of the selected pages. These chunks are read whole:
+
+- Lists and maps in pages of version 1, as DuckDB and Spark write them: their headers count no rows.
+- Columns of several leaves that DuckDB decodes.
+- Those whose pages average less than 16 KiB, unless an offset index shows that few are needed.
+
+All decoders read their bytes through `execution/scan/read_ahead.py`, DuckDB by way of a virtual file system. Threads
+request up to 32 MiB ahead in blocks of 4 MiB, across row groups and files, except for ranges in the page cache. A network
+mount is read with direct I/O. Page CRCs are verified where a file has them.
+
+Without `ROW_GROUP_SIZE`, row groups end at 122,880 rows or 32 MiB of decoded data (96 KiB per column if that is more). They never exceed 2^26 rows, a
+sixth of the task's memory, or a twentieth if DuckDB encodes a column. A file ends at 1 GiB unless `FILE_SIZE_BYTES` is given. Files have
+no Bloom filters. PyArrow's floating-point, nested and wide columns have no statistics, because its bounds ignore NaN and
+wide bounds enlarge the footer. The commit checks that all files of an output have one schema.

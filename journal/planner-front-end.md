@@ -49,3 +49,20 @@ The plan's JSON format is internal to DuckDB, so a new minor version needs this 
 
 The first version planned the crawl job in 120 to 140 ms, after 65 ms for parsing. About 110 ms of the total was opening two
 DuckDB databases and closing one. Parser and planner now share a pooled database (`sql/databases.py`).
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+1. Each reader in the script's text is replaced by an empty table. The result must parse to the original syntax tree, apart
+   from those tables (`duckdb_adapter/readers.py`).
+2. DuckDB binds the script, which resolves names, types, casts, macros and collations. A node, field, type or function that
+   `duckdb_adapter/bound_plan.py` or `function_registry.py` does not list is refused. So is an expression that binds
+   differently once it is printed as SQL (`round_trip.py`).
+3. The rules run in the order that `planner/planner.py` lists.
+4. `optimizer/distribution/exchanges.py` adds an exchange wherever an operator's input lacks the distribution that it needs. A join side is
+   broadcast if it is estimated at under 64 MiB and 1/24 of the other side, and at under 2 GiB without its filters; or if it is under `--broadcast-limit` if that is given.
+   A broadcast that turns out larger than a task's memory spills, and costs time in every task.
+   A join key that can fail is computed after the exchange of the other side, and ignores errors if that is empty (`guard_join_keys.py`).
+5. `optimizer/validation/` derives the distributions again with its own code, and checks that every SQL text that a task can
+   run binds with the planned types.

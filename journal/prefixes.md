@@ -136,3 +136,37 @@ The scheduler's model had hidden the cause, because a borrowed slot costs no CPU
 
 It starts during its predecessor's commit, so the driver charged the predecessor, and queued the task again behind the next one. After two such losses it is no longer
 queued, and nothing is queued behind a task with two losses of its own. One loss is not enough, because a task that cannot be queued makes its job recall queues.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+### Prefixes
+
+A running attempt can be asked to commit the keys that it has finished. Its manifest then names the *remainder*, and
+competes for the task's name like any other. If it wins, the prefix and the remainder replace the task, as the parts of a
+split do. Each prefix adds a file, so one is requested only in these cases:
+
+| Cause | When |
+|---|---|
+| The worker gets SIGTERM | At once. Attempts that still run after 8 s are stopped. |
+| The task has lost a worker | So that the attempt ends within half of the time that the lost one had |
+| A job [needs the slot](../docs/internals/scheduling.md#sharing) | If the attempt has run for 5 s, or has lent its slot for 1 s |
+| A stage waits for its last tasks | If half of its tasks are done, the others have an idle slot each, and the attempt needs over 4 s and 25% of the stage's time; 5% if it is slow or a retry |
+| Workers are lost repeatedly | So that attempts end within √(0.8 s × their lifetime): 3.5 s if they live 15 s, and 3 minutes at 10% per hour. Once the stage has a rate, the assignment states the prefix. |
+
+If slots are idle, the remainder is split into up to eight pieces of at least 1.5 s.
+
+A prefix ends between two queries, so its ledger balances. A task therefore runs as queries of about 2 s, each over whole row
+groups, text files or routing keys. Each but the first covers about 1/64 of the task or more. Only a stage with Python functions divides a file
+whose footer exceeds 1 MiB. These tasks run undivided, and commit no prefix:
+
+- Those that the stage's measured rate puts under 3 s. Before the stage has a rate, or an attempt of 3 s: all but those that call Python functions or stream a source.
+- Fixed tasks, stages of one task, readers of a bucketed input, and snapshot, merge and compaction tasks.
+- A recomputed task, until it has lost two workers: other boundaries would make all its consumers run again.
+
+### Lost workers
+
+The driver estimates the workers' mean lifetime from the losses of the last five minutes, without their largest burst. A
+task fails the job once it has lost six workers and the lifetime of the *other* workers gives that a probability under 10⁻⁹,
+once it has lost six and its stage 200 since the latest commit, or once it has lost 30. A retry that has committed nothing within a third of that lifetime is split. A prefix or a split resets the count. A further loss within 2.5 s does not count, and delays the retry by 2.5 s.

@@ -72,3 +72,17 @@ These are estimates from measured parts, not runs of those options.
 | A job for each iteration | The client-side recipe took 9 s for 13 rounds of a 100,000-edge chain: 0.7 s a round, with almost no data | 28 s before any read, against 11 s in all |
 | A fixed number of unrolled iterations | 60 chained deduplications plan in 9.7 s | Minutes to plan the limit of 1,000, and 959 needless iterations |
 | Reloading the job | None | 861 verifications of an iteration instead of 41 |
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+`optimizer/recursion/` gives each recursive CTE one of two forms. With small inputs, the step is printed as DuckDB's own
+`WITH RECURSIVE`, which one task runs. Otherwise all iterations write one exchange, and the step reads either the previous
+iteration's files or all earlier ones. `UNION` and `USING KEY` become ordinary joins and aggregates over that exchange, which is
+partitioned by the key.
+
+The plan lists the step's stages once. When an iteration is complete and has added rows, `scheduler/graph/iterations.py`
+appends task sets for the next one and makes the recursion's readers wait for them. The graph stays acyclic, so lineage, the
+ledger and the recovery of lost files treat them as any other sets. A new driver appends the same sets from the committed
+manifests. A task of the step skips the blocks of a joined input that span none of the changed rows' routing keys. A plan with such a recursion has no fallback.

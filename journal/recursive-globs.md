@@ -76,3 +76,28 @@ directory stays, because it spares other readers of `lake` that error.
 - **Cost:** DuckDB 1 gets an error where the long paths made it exact: if it lists the commit directory itself.
 - **Remaining window:** another reader that lists the guard's directory just before the first matching partition is
   created, and the staged one just after.
+
+## Rules and limits
+
+The details behind [saved-work.md](../docs/internals/saved-work.md), for format version 5.
+
+### Recursive globs
+
+A glob that includes the storage directory could find staged and replaced files, which have their final names.
+
+| Reader | Result |
+|---|---|
+| Partita, DuckDB 2 | Skips them. Their directories have a backslash in their name, which DuckDB takes for a separator. |
+| PyArrow, Spark | Skips them, because those names start with `_` |
+| Others, such as Polars and DuckDB 1 | Fails on an invalid *guard file* beside them, which has their extension |
+
+The guard exists while a job runs, and until the output that it replaced is deleted. Partita refuses a `key=value` output whose table contains the storage directory.
+
+### Local runs
+
+A local run's storage directory lies beside the output. It must belong to the user and be writable by nobody else, and the run exits with 5 if another
+directory takes its path, or if it is moved or removed. A lock on it, and on one file for each host, refuses a second local run with that output.
+
+Staged and replaced files lie in a private *commit directory*, `.partita-local-commit-*`, in the highest ancestor of the output that a trial
+rename shows to be usable. The output still inherits the group and default ACL of its parent. After SIGKILL both directories stay until
+the next run with that output, which first finishes a decided commit. If there will be none, delete them.

@@ -83,3 +83,15 @@ file would serve every case, but needs native code: allocators assume that a pag
 
 `tests/known_issues/test_task_memory.py`: `approx_top_k`, whose result depends on hashes and values; histograms with bins; comparisons of nested values; LZ4 and nested pages.
 A narrow query is an input of both divided forms, so it gets no references for a column that is estimated as narrow. That was not tested.
+
+## Rules and limits
+
+The details behind [exchange.md](../docs/internals/exchange.md), for format version 5.
+
+DuckDB's operators hold a fixed number of rows of any width. `Stage.divided_sql` runs each such operator as a query of its own,
+over references to values that wait on local disk. The next query gets the values, in batches that are bounded in bytes.
+A column that the operator compares, as a sort key or in `max` or `median`, is stored in sorted order, so its references compare like its values.
+
+A task uses it for a window or limit over an oversized key of wide rows, and for wide rows that join a broadcast input above
+half of DuckDB's memory. Otherwise an attempt starts again with it when DuckDB runs out of memory.
+If splits and more slots do not help, `Stage.fallback_sql` replaces every value of variable width, whatever its estimate.

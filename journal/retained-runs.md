@@ -96,3 +96,62 @@ Each cost a scan, not a row.
 `execution/fetch_reuse.py` stays. Masking makes a bad file free for the key stages, but those are an eighth of the job. The
 file's keys pass to rows in nearly every fetch task, and without that module each of those tasks would write its output
 again. Only a table can take a difference, and plain Parquet has no deletion vectors.
+
+## Rules and limits
+
+The details behind [state.md](../docs/internals/state.md), for format version 5.
+
+### Retained runs
+
+A *derivation* is a scan stage whose every row depends on one input file alone, such as the keys of the main job. A run is
+the exchange that one job's derivation wrote: hard links to its files, and a manifest of the file versions that it covers.
+Runs belong to the derivation's fingerprint, so they serve any output, analyst, glob, listing order and bucket count.
+`explain` marks the retained stages, and `reused_file_count` in the report counts the files that were not scanned.
+
+| A stage is not retained if | Because |
+|---|---|
+| A value depends on the clock, the row's position or a sample; or it joins, limits or aggregates across row groups | Its rows depend on more than the file |
+| It calls a Python function without a `version`, with `on_error="null"` or under `TRY`, or `map_batches` | The result may differ next time |
+| In a plain job, it computes a join key that can fail, such as a cast | It must ignore that error if the other side is empty, as DuckDB does |
+| Its rows average over 1 KiB, or its exchange exceeds both 64 MiB and a quarter of the input | Scanning again costs as much |
+
+If a union, a join or the clock would prevent the retention of a scan that reduces text to narrow values, a plain job gives
+that scan a stage of its own, as a [refresh](../docs/internals/refresh.md) does. Otherwise it derives other rows than the same query's Delta job,
+so the two share few runs.
+
+A file is matched by its version id and, in a Delta input, its deletion vector. A hot key is reduced only within each file.
+
+### In a job
+
+| Step | What happens |
+|---|---|
+| Selection | After the snapshot, the driver assigns each file to at most one run, the run with the most files first. It commits that choice like a layout. |
+| Scan, `stage0` | Its tasks read the other files. Each records the count and fingerprint of its rows per file. |
+| Reuse, `stage0-retained` | Consumers read the runs beside the scan's files. One lookup per row translates its position into the current listing, or masks it. Ties therefore follow the current listing. |
+| Merge, `stage0-run` | If the scan had more than 8 tasks, or runs are due for compaction (`stage0-compacted`), tasks merge both into files of disjoint key ranges. They start after the consumers, or on a network mount with idle slots after a short fetch's tasks. Consumers wait for them only to save over 200,000 opens. In that case, if the compacted runs have more files than the scan, `stage0-ranges` first merges the scan's files alone. |
+| Publication | The driver links the files into a new directory, and renames that. The job's outcome does not matter. |
+
+The [ledger](../docs/internals/ledger.md) expects, from each run, the sum over its unmasked files. The runs' checksums and position maps are
+part of each consumer's lineage. Runs count among the shuffle bytes.
+
+A run is compacted when more than a quarter of its rows are masked, or when it is one of the four or more smallest runs
+and the largest of those does not exceed the sum of the others. The smallest are also compacted to keep at most twelve.
+
+If a run's file is found [lost](../docs/internals/scheduling.md#lost-intermediate-files), the driver removes the run, commits the next
+selection and loads the job again. A resumed job does the same if a covered file was replaced. The fifth selection has no runs.
+If a stage fails a ledger check, the driver treats all runs that it read as lost. A failed check without runs fails the job.
+
+### Removal
+
+| By | What |
+|---|---|
+| The driver, after each job | A run that the job's listing no longer needs, unless an unfinished job uses it or a sample of 32 finds one of its other files still present |
+| The driver, after each job | State that no job has used for 7 days, and the least recently used state beyond `--state-limit`. Runs that unfinished jobs use may exceed the limit. |
+| The driver, when a task finds storage full | All state that no unfinished job uses |
+| `gc`, as the cluster's user | State that no job has used within the retention period |
+| `--full-refresh` | The runs of its derivations that cover a listed file. The job publishes new ones. |
+| `--purge-deleted`, before its commit | The runs that the table has used, and all runs of any job over the table, or over a directory of those runs or of the current inputs. Neither the job nor any job that is unfinished at that time publishes such a run. |
+| The same | The results of its cached calls, and of any that the table has used, except the run of those that it has looked up |
+
+Only the driver's user can open `state/`, and a job reads only rows of files that its submitter may read. Workers of
+another user cannot read runs, so their jobs scan every file.

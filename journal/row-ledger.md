@@ -96,3 +96,85 @@ No part exceeds 0.7%, so reaching 3% means removing about 0.8 s: for example bot
 
 The ledger, the tagged unions and the single narrow query added about 1,150 lines to `execution/`, `physical/` and
 `model/`, where the aim was none. The three narrow queries that were merged had only about 150 lines between them.
+
+## Rules and limits
+
+The details behind [ledger.md](../docs/internals/ledger.md), for format version 5.
+
+### Steps
+
+A task is a pipeline: its inputs yield batches, the stage's query transforms them, and a sink writes them. The planner
+lists the *steps* of each stage (`physical/steps.py`): its inputs, each operator that can change the number of rows, and
+its destinations. `partita status JOB_ID`, the report and the manifest give their totals over the committed tasks.
+
+These are the steps of the optimized plan, so the terms of one `WHERE` can appear in several stages. A scan does not
+count the files whose [retained run](../docs/internals/state.md) it reuses; the status and the report have their totals in a *reuse* step. Below a `LIMIT`, or a join whose other side is empty, a step
+counts only the rows that were needed.
+
+DuckDB counts the rows inside a query. Each step ends in a *probe*, a `LIMIT` too large to drop a row, whose value is the
+step's index and whose row count is in the query's profile. A Parquet scan has none, because it would keep filters out of
+the reader. A second query counts the rows of that view.
+
+### Row set checksums
+
+A *row set checksum* is a row count and a fingerprint: the sum of a hash of each row, so it depends on no order or division
+(`execution/arrow/fingerprint.py`). The hash covers all columns, and changes when a value moves to another row. These
+checks cover every row:
+
+| Rows | Must equal |
+|---|---|
+| Delivered by a Parquet or Delta scan, and the sum of their positions | The snapshot, less deletion vectors and the row groups outside a sample. The positions must ascend. |
+| In the files and row groups that a scan's tasks received | The snapshot, which must agree with the listing and with each opened footer. DuckDB must read each file, and the other decoders each column chunk. |
+| Delivered by a bucketed input, over all tasks | The snapshot |
+| Delivered by an exchange or a fetch, over all tasks and after all merge levels | What the producers' queries returned. A retained run stores that for each source file, and the index for each block that a recursion skips. An exchange's rows must lie in the task's key range. |
+| That DuckDB received, and those that it returned | The executor's counts on its side. Each row also carries a sequence number, which the other side checks. |
+| Decoded by a fetch, a streamed scan or a refresh | The digests that were taken at the decoder for their positions |
+| With a NULL in a column that a scan omits because of its statistics | None, according to DuckDB's reader |
+| Out of a filter, top-k, grouping, or a semi, anti, mark or left join | The bound that its input sets |
+| Joined to the result of a narrow query by index | That result. Each index occurs once, and carries a digest of its row through DuckDB. |
+| Kept by a hot-key reduction | The keys and ordering values that DuckDB selected |
+| In a text page before its compression, given to PyArrow's or DuckDB's writer, or written to an exchange | The query's result, less the rows that a hot-key reduction or an output's condition excludes |
+| In a written footer, and in each flat column chunk | Those given to the encoder |
+| In compacted files | The bytes, chunk offsets and directories of the files that they replace |
+| In a refresh's deletion vectors and rewritten files | The stale positions, and the live rows of the old files in each partition |
+| Added and removed by a table's log entry, as a reader decodes it | The files and deletion vectors that the tasks reported |
+| In the staged files | The totals of the steps that write. Each file is staged once, in the directory of its rows. |
+
+A row's *digest* is the sum of one hash per column. `scan/decoded_digests.py` takes those hashes from the bytes of a text
+page, or from a batch as PyArrow or DuckDB returns it, and adds them up by stored row number. Only then are rows selected
+and their columns joined. Each resulting row gets its digest by position. Where columns pass around DuckDB, the sink must
+find that same digest, so one comparison spans the stage; the rows that a filter drops are compared at once.
+
+With several outputs, a written row's digest includes the index of its output.
+Code that drops or changes rows between the query and the writer must state which ones, with `Ledger.add_consumed_rows`.
+
+### The value check
+
+For sampled row groups, DuckDB hashes every byte on both sides of each part that runs outside it.
+
+| Part | Compared with |
+|---|---|
+| The decoders of a fetch or a streamed scan | DuckDB's own reader, joined on the positions |
+| Columns that pass around DuckDB | The stage's plain SQL over the same rows. A stage that calls a Python function skips this, so no call is repeated. |
+| The encoder | DuckDB's reader over the written file |
+| The rows that a refresh compares or rewrites | DuckDB's reader over the table's file |
+| The number of rows in a task's CSV or JSON files | A plain count of those files |
+
+Everything is checked if the job's largest input has at most 128 MiB, or 512 MiB decoded, or 16 MiB of text. Above that,
+the share falls with the square of the size, down to 1 row group in 1,024. The sample of any job also has:
+
+- The first row group of each stage.
+- Up to 256 of the first rows that each task sends to an exchange, whose routing keys DuckDB computes again.
+- One row group of each *kind* in a stage, so that a systematic fault cannot spare the sample. The first task to meet a
+  kind claims it with a link in the job directory. If that task is split or runs out of memory, the kind may stay unchecked.
+  For a decoded column, the kinds distinguish the codec, the text decoder, a dictionary, an offset index, selected
+  pages and NULLs. For the encoder, each type with a NULL is a kind.
+
+The decoders' check reads only the first 4 MiB of those row groups, or up to the stage's first fetched row. Beyond
+them, a fetch of under a quarter of a source above 16 MiB checks a sixteenth of its rows at most, on average. These reads
+bypass the read cache, and count in `input_bytes`. A task that has run out of memory skips the check. Only a stage's
+first task checks the decoding of a file whose footer exceeds 16 MiB, and a task's output is sampled from its 33rd row group.
+
+A mismatch suggests more wrong values outside the sample. So the executor itself records the job's failure, no task is
+retried, and the job cannot be resumed.
+[Performance](../docs/performance.md#the-row-ledger) has the cost.

@@ -92,3 +92,24 @@ rows: 2 million pages against 200,000 ranges take 4.6 s on 2 slots, and 8.1 s in
 Planning the remaining stages again. It would help where no sample is possible: a Python filter that keeps 1% of the pages,
 or a join side that a guessed `HAVING` makes look small enough to broadcast.
 [Fallback plans](fallback-plans.md) were built later instead.
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+Footers give row counts and the widths of stored columns; for CSV and JSON of 128 MiB or more, 1,000 rows do. If a job groups, joins or sorts, and its scans decode 128 MiB or
+more, the client evaluates its filters and expressions on a sample of each Parquet source (`optimizer/measurement/`).
+
+- The sample has 2 to 12 ranges of adjacent rows, evenly spaced over the listing's bytes. Wide columns get fewer ranges
+  than narrow ones. The same files give the same sample, and each sample has a timeout of 5 seconds.
+- A predicate is measured on the rows that pass the earlier ones, and the width of a text on the rows that its filters keep.
+- The number of an aggregate's groups is extrapolated from the keys that occur in only one range. It is at least a tenth
+  of the rows, unless the footers show fewer.
+- An error makes a value NULL. Python functions, side effects and calls such as `repeat(text, n)` are never evaluated.
+  Nor is a Jaro similarity of two values of a row, which no timeout interrupts.
+- CPU time decides only whether a grouping's key travels to the fetch or is computed again. It changes no fingerprint.
+- A job with `--shards` is sampled only if it has tables, and its `COPY` combines no rows that come straight from files.
+- The plan of a Delta table takes only the selectivities of narrow filters, and none of its largest source.
+
+Joins, duplicates, `HAVING`, Python functions, CSV and JSON keep the guesses of `optimizer/estimates.py`. `explain` gives each
+exchange's bytes before compression. Its total assumes that compression divides them by 2.5.

@@ -104,3 +104,27 @@ A standby noticed its timeout only at its next poll. Sleeping until the timeout 
   then, so each started a second time. Six runs with groups forced, and a takeover after every attempt or every third, found no other cause.
 - The simulator's leases, with 2,800 schedules, found one crash that had nothing to do with them: a prefetch from mostly empty row groups.
 - A local run of 20,000 rows took 2.49 and 2.54 s before and after the batches, and 2.75 and 2.62 s before and after the processes, as medians of seven alternating runs.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+From 16,384 slots, the driver spreads its jobs over up to 16 schedulers, one for each 4,000 slots and core. Scheduler 0 runs in the driver's
+process, and each other one in a process that starts with its first job. The rules above apply within each scheduler.
+
+| A new job | Goes to |
+|---|---|
+| Has Python functions | Scheduler 0, which keeps all workers with resources or with other packages than most |
+| Has the largest input of an unfinished job | That job's scheduler, so that they share reads |
+| Reads under 64 GiB, has a `LIMIT`, or a priority above the median | The scheduler with the most slots for each job, where it can borrow or preempt, unless that has 16 jobs |
+| Any other | Scheduler 0 while fewer than four jobs run, and then the one with the fewest jobs |
+
+Each worker is *leased* to one scheduler. Four times a second the driver divides the slots by the jobs' weights, up to what each scheduler has
+tasks for, and moves the most idle workers. A moved worker returns its queues, connects to its new scheduler, and still reports its running attempts to the earlier one.
+With fewer workers than schedulers, they take turns.
+
+| Event | Action |
+|---|---|
+| A process dies, stays paused for 3 s, or is silent for a minute | A new one loads its jobs and adopts their attempts. After three failed starts, scheduler 0 takes them. |
+| An exception in one job's work ends any scheduler for the third time | It fails that job first, so that the next one can run the others. |
+| The driver dies or is replaced | The processes exit. The next driver finds each job's scheduler index in its job directory, and workers remember theirs. |

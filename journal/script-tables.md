@@ -63,3 +63,13 @@ table remain slow to plan: 8 of `INSERT INTO t FROM t WHERE ...` took 7 s and 12
 and training rows covered 233 of 300 ids. A `LIMIT` or an unordered window over a shared table without a source order now sorts
 by the row id. `last(x)` also returned an earlier `INSERT`'s row. A table of several statements now always has a sort key for
 the order of insertion, which is pruned unless an operator needs it. `COPY` still ignores it, since that would sort the output.
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+A [script with tables](../docs/reference/scripts.md) becomes one plan. The binder runs its statements in order over empty
+tables (`binding/script_tables.py`), so DuckDB resolves every name as it would in a real run. A table is the union of the
+queries of its `CREATE TABLE` and `INSERT` statements, and each of those is lowered like a CTE: into its one reader, or as a
+shared subplan. A chain of over 100 operators is cut by one. A variable from a table is a placeholder constant, which the lowering replaces by a join with one row.
+Operators and calls carry the label of their statement (`ir/statements.py`), which changes no fingerprint.

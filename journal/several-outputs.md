@@ -64,3 +64,16 @@ without about 2 s of start-up and cleanup per job. Every output matched DuckDB's
 
 Outputs that each join the view, such as an `ANTI JOIN` for the kept rows and a `SEMI JOIN` for the rejected ones, each
 read or exchange the text. So does an ordered output of whole pages.
+
+## Rules and limits
+
+The details behind [optimizer.md](../docs/internals/optimizer.md), for format version 5.
+
+The queries of [several `COPY` statements](../docs/reference/inputs-and-outputs.md#several-outputs) form one plan. Three rules in
+`optimizer/members/` share their work.
+
+| Rule | Effect |
+|---|---|
+| `share_subplans` | Equal joins, windows and aggregates are computed once. |
+| `merge_readers` | The filters and projections of all readers of a source or shared subplan run in one pass. Each reader gets a column that marks its rows. An expression that can fail, such as a Python function, runs once for each row that needs it, and for no other. |
+| `insert_tees` | That stage writes the unordered outputs itself. Only the columns of the other readers go to an exchange. |

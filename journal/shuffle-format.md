@@ -79,3 +79,34 @@ the bytes would then depend on timing, and a recomputed file would invalidate it
   23.8 and 23.0 s at 12GB (load 38). Each sub-range reads the boundary blocks of every file again.
 - Running the SQL on cache-sized ranges did not help either: 3.15 s per eighth of the data at 500 MB, 3.4 s at 32 MB,
   6.0 s at 8 MB.
+
+## Rules and limits
+
+The details behind [exchange.md](../docs/internals/exchange.md), for format version 5.
+
+### Writing and reading
+
+A producer sorts in memory. Rows beyond its sort buffer go to sorted runs in the local spill directory and are merged.
+It fsyncs the file and reports the size of each bucket, and up to 16 keys that each hold at least 1/512 of its bytes.
+
+A consumer opens each file once, or for each read if the files exceed three quarters of its descriptor limit.
+One read fetches the index, or all of a file of up to 128 KiB; the executor
+keeps both for its next tasks. The blocks of the task's key range are fetched in reads of up to 4 MiB, up to 32 at a time,
+ahead of DuckDB. Large transfers bypass the page cache where the file system has direct I/O. A merge task reads one key
+range of many files in the same way and writes one file. The merges of a [group](../docs/internals/scheduling.md#groups) read local files of the
+same format, which are checksummed but not fsynced.
+
+If DuckDB stops a scan early or never starts it, the task reads the rest for the [ledger](../docs/internals/ledger.md).
+
+### Compression
+
+| `--shuffle-compression` | Effect | Use it when |
+|---|---|---|
+| `auto` | `fast` if the output is on a local file system, otherwise `zstd` | Default |
+| `none` | Blocks are stored as they are | Storage keeps up with all cores, as a parallel file system on RDMA may |
+| `fast` | zstd with almost no match search, only for blocks whose rows average 512 bytes or more | Storage is as fast as a local SSD. On very repetitive text, `zstd` is as fast and smaller. |
+| `zstd` | zstd level 1 for every block | The network or the storage servers limit the job |
+
+Under `auto`, a [retained](../docs/internals/state.md) exchange always uses `zstd`. That mode splits each top-level column of numbers, in a
+block of 1,024 rows or more, into *byte planes*: it omits the constant bytes, and gives each other byte position its own
+entropy tables. Routing keys and string offsets are stored as differences.

@@ -133,3 +133,51 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
 
 At 5a9a8e8, 100,000 job schedules and 8,000 with shared state gave no violation. Of 50,000 table schedules, three reported an
 applied write as failed after a rename of the table: 118201948, 118400254 and 119700073.
+
+## Rules and limits
+
+The details behind [simulator.md](../docs/internals/simulator.md), for format version 5.
+
+### Schedules
+
+`tests/simulation` runs the real scheduler and storage code in simulated time, against an in-memory file system. Drivers,
+workers and task execution are models; tasks compute rows, so every output is compared with the exact answer. A schedule
+runs one to three jobs, with payload shuffles, late materialization, merges and splits, under a random set of faults:
+
+| Area | Faults |
+|---|---|
+| Storage calls | Errors before and after the effect, an effect after the error, a resent call that meets its own effect, long delays |
+| File service | Outage, no space, power loss that drops unsynced data |
+| Mounts | Hung, lazily or forcibly remounted, or a stale copy; cached entries, failed lookups, listings and attributes, with and without revalidation |
+| Files | Missing, corrupt or unreadable intermediate files, task records and adaptive records |
+| Nodes | Kills, pauses, partitions, drains, two live drivers, clock jumps, duplicate and reordered messages |
+| Users | Cancel, resume, repeated submission, `gc`, removed, exchanged or unreadable outputs, reused job ids, jobs that race for, overwrite, update or nest in one path |
+
+The checker inspects the file system after each rename and decision. It requires that an output is absent or exact, that
+no confirmed record or committed output is lost, that failed and cancelled jobs never became visible, that a commit replaces only the one that its job saw, keeps its job ids and interrupts no other overwrite, and that all jobs
+finish and are cleaned up once the faults end.
+
+```sh
+python -m tests.simulation --count 100000                   # about 0.1 s of CPU per schedule
+python -m tests.simulation --table --count 100000           # retried table writes, beside vacuum, log cleanup and renames
+python -m tests.simulation --state --count 10000            # five jobs that share retained runs, which are damaged too
+python -m tests.simulation --prefixes --count 10000         # attempts that commit a prefix of their task
+python -m tests.simulation --groups --count 10000           # scans and merges that run as groups
+python -m tests.simulation --functions --count 10000        # stages that need resources; with --state, cached results
+python -m tests.simulation --recursion --count 10000        # every job is a recursion
+python -m tests.simulation --backlog --count 10000          # drivers fall seconds behind their messages
+python -m tests.simulation --leases --count 10000           # three schedulers, which die and exchange workers
+python -m tests.simulation --slow-writes --count 10000      # attempts wait in fsync, and are duplicated
+python -m tests.simulation --earlier-release --count 10000  # jobs of earlier releases, which have no request digest
+python -m tests.simulation --replay 4711                    # prints the schedule; the same seed and code give the same trace
+python -m tests.simulation --bug commit_by_rename           # plants a bug, which the checker must report
+```
+
+The test suite runs 500 schedules, with and without request digests. The checker reports every bug of `planted_bugs.py`, the rarest only after thousands of schedules.
+The [journal](simulator.md) lists the larger campaigns.
+
+### Crash points
+
+`storage/crash_points.py` names a point before and after each durable step. `PARTITA_CRASH_POINT=publish_after_rename`
+kills a process there, and `publish_after_rename:stop` pauses it. `tests/faults/test_crash_points.py` kills a real process at every point.
+`tests/simulation/test_commit_steps.py` kills or pauses the driver, or cuts the power, after each link, rename and removal of a commit.

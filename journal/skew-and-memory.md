@@ -80,3 +80,44 @@ any more. `debug_force_external` fixed only some shapes, at up to twice the CPU 
 of different layouts is still a union, and relies on the split.
 
 Not done: splitting the remaining tasks of a stage before they fail. Each oversized task still costs one failed attempt.
+
+## Rules and limits
+
+The details behind [exchange.md](../docs/internals/exchange.md), for format version 5.
+
+### Memory
+
+`--task-memory` limits an executor's resident memory. After 160 MiB for the interpreter, it is divided as follows.
+
+| Use | Share | At most |
+|---|---|---|
+| DuckDB, which spills beyond it | 2/5 | |
+| Sort buffer | 1/7 | 1 GiB |
+| Exchange rows in one execution of the stage's SQL | 1/8 | 512 MiB |
+| Reading ahead | 1/24 | 64 MiB |
+
+| Input | How it stays within the limit |
+|---|---|
+| A key range larger than its share | The SQL runs once per sub-range. |
+| Top k per key, `DISTINCT ON` | A first query over the key and ordering columns picks row indexes. The other columns stream past. |
+| A window over wide rows | It is computed from the columns that it reads, and attached to a second scan by position. |
+| One key larger than memory | The two forms above read it twice. Joins, aggregates and the narrow window spill in DuckDB. |
+| `lag(text)` over such a key, or a window after a join | Strings and blobs that the stage only passes on wait on local disk, and DuckDB sorts references to them. |
+| Any other window, top k, join, aggregate, sort or large `LIMIT` of wide values | The divided SQL |
+| A page of long text that is not compressed with LZ4 | It is decompressed in pieces. The entries of a dictionary that exceeds the sort buffer wait on local disk. |
+| NULL keys in a full join | A hash of the whole row is a further key, so an exchange spreads these rows over all tasks. Bucketed inputs are exchanged too. |
+| One `ORDER BY` range of wide rows that is larger than memory | The executor merges sorted runs on local disk. |
+| A large scan below an aggregate | The SQL runs separately for each partly read file, because DuckDB cannot spill an aggregate over a union. |
+| `PARTITION_BY` | The rows are sorted by directory, on local disk if necessary, so one file is open at a time. |
+| Narrow rows from which the stage computes long text | A result batch has up to 65,536 rows. If splitting and more slots do not help, each retry divides that by 16, and the executor sorts an ordered result. |
+| Very wide Parquet rows | Batches are sized from each row group's metadata, because DuckDB decodes 2,048 rows at once. If splitting and more slots do not help, a retry sizes them from the page headers. |
+
+### Limits
+
+A task that still runs out of memory is [split or given more](../docs/internals/scheduling.md). These must fit in memory:
+
+- One value, such as a group's `list` or `string_agg`. The error states its size if the divided SQL has computed it.
+- The rows of one key that is large on both sides of a join, without their wide values.
+- The wide values of one key that a window passes to `approx_top_k` or a histogram with bins, or compares if they are nested.
+- 2,048 rows of JSON and bucketed inputs, and of columns that [DuckDB decodes](../docs/internals/architecture.md#reading-and-writing-parquet).
+- A Parquet page that is compressed with LZ4, or holds anything but long text or blobs.

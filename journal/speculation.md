@@ -72,3 +72,40 @@ return. Each read failed after the mount's 30 s timeout, so the attempt's work w
 until the retry reached it. Input reads are now repeated within the attempt, on a new descriptor.
 On a local MooseFS with 8 workers and one file frozen for 82 s, extra attempts fell from 13 to 3. The task held two slots, and
 the job ended 9.4 s after the return (10.6 s before). Its tasks are tiny, so that time is probably MooseFS's own.
+
+## Rules and limits
+
+The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
+
+A slow attempt is duplicated on another worker, and the first commit wins. The expected duration is the
+task's size times the median seconds per byte of its set's last 64 tasks, so a large task is not slow. An attempt that has
+run for at least 1 s is slow if either holds:
+
+- It has run for the expected duration, and its progress projects a remaining time above 1.5 times the expected duration.
+- It has run for three times the expected duration.
+
+In a set with no finished task, an attempt is slow once its progress has not changed for 60 s; a snapshot on a worker without any commit, for 2 s.
+
+Duplicates add load to storage, so they are rationed:
+
+| Rule | Value |
+|---|---|
+| Budget | 1% of a set's tasks, and at least 2. A duplicate that exposes a slow worker is refunded. |
+| Outside the budget | The worker is slow or has been silent for 2.5 s, or the attempt has run for ten times the expected duration and for 10 s |
+| Third attempt | 60 s after the second, while both still occupy slots. The delay more than doubles for each further one. This applies to retries too. |
+| The attempt waits for a file that also blocks another worker | No further attempt for 5 minutes per attempt that occupies a slot |
+
+A duplicate normally waits for a slot that no queued task can use. It goes ahead of the queue if the attempt's projected
+duration is three times the expected one, or its worker is silent.
+A worker that would have taken four times as long as a duplicate counts as slow for 4 s, and for up to 64 s if that
+repeats afterwards, but at least for as long as its attempt ran. It then gets a task only if the rest of the stage would take ten times as long as that task.
+
+An attempt that waits for the fsync of its output or record reports a progress of 1. A duplicate's files get other storage servers, so
+once at most half a wave is unfinished, such attempts have their own rules. The wait does not mark the worker as slow,
+and a report of a hung mount, which saturated storage causes too, starts no retry of it.
+
+| Rule | Value |
+|---|---|
+| Overdue | The latest attempt has waited longer than it worked, and has run 1.5 times as long as the winning duplicates, or else the mean task |
+| Budget | 1% of a wave, and as much again whenever the first attempt's duration doubles. A win refunds one, or four if it took under half of the first attempt's wait. |
+| Attempts | Up to eight. From the fourth, each replaces the oldest duplicate. |

@@ -57,3 +57,21 @@ is below `empty/`, which no output with rows has. All three readers find the key
 PyArrow read every key as a string.
 
 Alone, PyArrow raises an error for both. Partita takes the keys' types from the manifest, so `day + 1` still binds on an empty night.
+
+## Rules and limits
+
+The details behind [refresh.md](../docs/internals/refresh.md), for format version 5.
+
+- The plan checker proves that both sides of `Difference` are routed alike, and that each position belongs to its source.
+- Each page of a table file has a CRC, and the file's name holds its checksum and its footer's hash (`file_suffix.py`).
+  Tasks verify the footer and the pages that they read, and the whole file before they rewrite it. A damaged data file
+  fails the job. The rows of a damaged `rejected-*` file match nothing, and a damaged deletion vector is written again.
+- Before the commit intent, the driver checks the size and footer of each file that the version keeps, and the CRC of each
+  kept deletion vector (`kept_files.py`). Above 2,000 files, snapshot tasks do that after the last stage. The driver then checks
+  only the files that they could not confirm, or confirmed more than 5 minutes ago. In a resumed job it checks all.
+- The commit fails unless the new version's live and rejected rows add up to those that the core selected, as the
+  [ledger](../docs/internals/ledger.md) counted them.
+
+`python -m tests.delta.nights FIRST_SEED COUNT --processes N` draws query forms, nightly changes, other jobs over the same
+inputs, and faults of nodes and state. It compares every result with DuckDB.
+One in ten seeds of the [fuzzer](../docs/internals/fuzzing.md) refreshes a table.

@@ -54,3 +54,12 @@ first links the guard under that file's extension: one operation for each task o
 
 `verify` counts the lines of JSON files. CSV values may hold line breaks, so the manifest records the quote, escape and row
 terminator, and `verify` counts the terminators outside quotes. With an empty `QUOTE` or `ESCAPE` no reader can find the rows.
+
+## Rules and limits
+
+The details behind [architecture.md](../docs/internals/architecture.md), for format version 5.
+
+`execution/sink/text_encoder.py` takes the place of the Parquet encoder in the same sink. DuckDB's `COPY` formats up to 8 MiB
+of rows at a time into the spill directory. Each piece becomes one gzip member or zstd frame, which is decompressed and compared
+before it is written. A CSV header has a frame of its own, so compaction copies bytes and omits all headers but the first.
+The last 4 KiB of a file serve as its footer in the commit's checks.

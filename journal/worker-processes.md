@@ -77,3 +77,12 @@ keeps over 60% of its limit, if it idles for a minute, or if a task takes over i
   recompute good files. Before it reports such a failure, the executor checks that it can still read the job's record.
 - **Nothing compared the plan's DuckDB version with the worker's.** The handshake only compares nodes, so a job that was
   resumed after an upgrade of the whole cluster could have mixed two hash functions. The executor now refuses the plan.
+
+## Rules and limits
+
+The details behind [architecture.md](../docs/internals/architecture.md), for format version 5.
+
+A **worker** supervises one executor process per slot. An executor runs a task on one DuckDB thread, writes its files
+to storage and commits its own manifest. In a large last stage, it also links its files into a staging directory.
+A [group](../docs/internals/scheduling.md#groups) is one task that scans or merges on all of a worker's slots. An executor that has loaded a job's Python functions serves no other job.
+While a task only waits for its fsync, check and commit, a further executor starts the slot's next task.
