@@ -256,3 +256,33 @@ nights took 93.4 s: it reused the blocklist's run but not that of the pages, who
 
 The plain copy under the slow chunkserver failed with I/O errors on three machines. That ended the second group's series,
 which therefore has one or two runs of each kind instead of three.
+
+## Version 0.5.0 on 50 workers
+
+`python -m benchmarks.machine_scaling` ran the main job on virtual machines: 50 workers of four cores and 30 MooseFS
+chunkservers of two, with two copies, default client caches and cold page caches. One URL had 5% of the pages. Traffic passed
+through tunnels, and processor speeds vary by up to a factor of two. Each night adds 2% of the files and 1% of the blocklist.
+
+| 1,200 files of 110 GB, growing to 119 GB | Seconds | GB received |
+|---|---|---|
+| Plain copy of as many bytes | 76.7, 74.2 | 110, 115 |
+| Parquet output with `--no-state`, nights 2 to 4 | 84.3, 79.9, 79.7 | 122 to 127 |
+| Parquet output, first night | 90.1 | 123 |
+| Parquet output, nights 2 to 4 | 77.5, 82.1, 79.5 | 118 to 123 |
+| Delta table, first night | 93.7 | 124 |
+| **Delta table, nights 2 to 4** | **16.7, 10.8, 13.7** | 8.7, 7.1, 7.2 |
+| Night 5, with the driver and five workers killed after 4 s | 11.8 | 9.7 |
+
+| 119 GB, starting without state | Seconds | GB received |
+|---|---|---|
+| Five variants at once. Storage filled up during the first run, and nearly during the second. | 245.1, 177.0 | 177, 170 |
+| Five variants, 15 s apart | 179.8 | 160 |
+| One job, with one chunkserver stopped for nine tenths of the first 100 s | 105.1, 96.9 | 138, 136 |
+| Plain copy under that fault; five files failed with I/O errors | 87.2 | 119 |
+
+| 600,000 files of 58 GB | Seconds | Until the first task | Opens, thousands | GB received |
+|---|---|---|---|---|
+| Parquet output, first night | 219.3 | 5.2 | 1,835 | 80 |
+| Parquet output, night 2 | 129.4 | 6.3 | 645 | 63 |
+| Delta table, first night | 221.9 | 6.4 | 1,836 | 81 |
+| Delta table, nights 2 to 4 | 34.3, 27.9, 28.2 | 9.7, 5.6, 6.2 | 51, 49, 50 | 5.7, 4.9, 5.0 |

@@ -1,5 +1,7 @@
 # Where the main job's time goes
 
+The first measurement had 400 workers. [The second](#second-measurement) compares its commit with the later fixes on 100.
+
 ## Question
 
 Speed work so far followed stage times and models. On 400 compute and 60 storage machines, are the machines busy, is the
@@ -160,3 +162,86 @@ On the 13 workers a refresh took 8.5 s against 39.1 for the first night, and the
 
 **Wrong guesses.** I expected the small cluster to predict the large one, because it had the same ratio of workers to servers. With two servers
 every chunk is on both, so it has no storage tail, and its 52 directories hid the listing. I also expected the metadata server to dominate the key stages; it explains about a third.
+
+## Second measurement
+
+**Question.** Six changes followed the first measurement, and none had run on separate machines. What do they gain by phase against 2ac55e4e, and where does the time go now?
+
+**Answer.** The median fell from 36.2 to 29.0 s, or from 3.2 to 2.5 times the limit. The new commit won four of five pairs, but also had the slowest run, so the
+means are 34.8 and 33.0 s. Only the commit's gain exceeds the noise. The last stage is now 58% of the job, and writes at about a plain copy's rate.
+
+**This is a quarter of the first size, so 29 s does not compare with 137.5 s.** The old commit itself took 30 to 39 s here. Its opens took 13 ms instead of 210,
+and its listing 2 s instead of 15. Most of what the changes address did not occur, and their gain on 400 workers remains unmeasured.
+
+| | |
+|---|---|
+| Machines | A quarter in the same shape: 100 virtual workers of 4 cores, 15 chunkservers of 6, and a master and a driver of 8. The hosts took 4 to 8% of the workers' time and 6 to 13% of the chunkservers'. Processor speeds vary by up to a factor of two. |
+| Input | A quarter, with a new seed: `generate:800:30000 --seed 60293`, 45 GB. The job writes 27 GB. |
+| Commits | Old is 2ac55e4e and new is 12122f37. They alternated. Storage, tracing and the check are as above, and all 17 outputs were exact. |
+| Limit | **11.4 s**, at the copy's peak write rate of 2.4 GB/s. The copy took 20.1 s before the runs, and 26.8 s after them. |
+
+| Seconds, a quarter of the size | Old | New | Medians |
+|---|---|---|---|
+| Submission | 2.6, 2.4, 2.8, 5.5, 5.6 | 1.8, 5.4, 2.2, 2.4, 2.9 | 2.8, 2.4 |
+| Of that, the listing | 1.6, 1.5, 1.9, 4.2, 4.2 | 1.0, 4.0, 1.3, 1.4, 1.7 | 1.9, 1.4 |
+| Snapshots and key stages | 7.3, 7.2, 7.9, 10.3, 9.6 | 6.4, 19.1, 7.5, 7.7, 7.3 | 7.9, 7.5 |
+| Last stage | 17.6, 15.5, 23.1, 19.9, 19.6 | 16.8, 21.4, 15.9, 20.8, 16.2 | 19.6, 16.8 |
+| Of that, after the median machine | 3.7, 1.9, 7.3, 6.4, 5.2 | 2.9, 6.1, 2.2, 5.0, 2.9 | 5.2, 2.9 |
+| From the last task to the client's exit | 4.1, 4.9, 2.4, 2.9, 2.8 | 2.1, 2.5, 2.0, 1.9, 2.7 | 2.9, 2.1 |
+| Of that, the commit | 4.0, 4.6, 2.3, 2.7, 2.7 | 0.6, 0.8, 0.5, 0.7, 1.1 | 2.7, 0.7 |
+| **Job** | 31.6, 30.0, 36.2, 38.6, 37.5 | 27.1, 48.4, 27.6, 32.7, 29.0 | **36.2, 29.0** |
+
+The changes were not timed singly. By the phase that each affects:
+
+| Change | Gain here |
+|---|---|
+| The late-write check on workers | The commit is 2.0 s shorter, but the last check starts 1.0 to 1.4 s after the last task, which leaves 0.8 s. |
+| Versions read while listing | 0.5 s. Three listings took 4 s, while the hosts took one to three cores of the driver or the master. |
+| The hot-key append | None seen: the old runs had no such tail. |
+| Layouts priced by measured storage, and the retained run merged beside the fetch | 0.4 s together, within the noise. The merges end before the fetch does, and form no groups now. |
+| Repeats of tasks in fsync | 2.3 s of the tail, within the noise. Of 41, 56, 36, 16 and 19 duplicates in the last stage, 24, 51, 16, 3 and 3 won. Workers sent up to 5% more. In the second run the stage ended 7 s before its abandoned attempts. |
+
+The third new run, of 27.6 s:
+
+| Phase | Tasks | Machines | Start | 50% | 90% | Last | Slots computing, in fsync and idle, % |
+|---|---|---|---|---|---|---|---|
+| Submission | | 1 | 0.0 | | | 2.2 | |
+| Snapshots | 25 | | 2.3 | 2.5 | 2.6 | 3.0 | |
+| stage1 | 33 | 33 | 2.7 | 3.9 | 4.4 | 5.1 | 10, 4, 82 |
+| stage0 | 70 | 70 | 3.2 | 5.1 | 5.8 | 6.4 | 6, 6, 85 |
+| stage2 | 91 | 91 | 6.5 | 7.6 | 8.0 | 8.7 | 7, 1, 83 |
+| stage3-merge0-1 | 66 | 66 | 8.8 | 9.1 | 9.2 | 9.7 | |
+| stage3 | 800 | 100 | 9.8 | 23.5 | 24.8 | 25.6 | 9, 59, 14 |
+| The retained runs | 150 | | 15.8 | 22.5 | 22.9 | 23.4 | |
+| stage3-check | 1 | 1 | 26.9 | | | 26.9 | |
+| Commit | | 1 | 26.9 | | | 27.5 | |
+
+| Other runs of the new commit | Job | Snapshots and key stages | Last stage | Note |
+|---|---|---|---|---|
+| Groups off | 41.8 | 9.2 | 27.5 | The default formed no group either, so this shows only noise and item 5 below. |
+| Groups forced | 34.8, 34.2, 40.5 | 11.2, 12.4, 12.0 | 17.8, 18.9, 23.2 | 8,000 opens instead of 17,000 to 26,000 |
+| Delta table, first night | 28.5 | 8.5 | 14.7 | |
+| Its refresh, after 2% new files | 15.8 | | | Submission 3.7, tasks 7.8, the last check 1.8, commit 2.3. Workers received 3.9 GB instead of 49. |
+| 25 workers cut off from all others, 3 s into the last stage, with 2% more input | 35.4 | 10.8 | 17.7 | Their tasks started again after 2 to 6 s, before the heartbeat timeout. |
+
+**Groups did not win:** they cost the key stages 4.5 s while an open took about 10 ms, so the scheduler was right to form none. A slow metadata server may reverse that.
+The partition ended after the commit. The 24 attempts that then reported failed on the removed work directory, and the output still had exactly its 800 files.
+
+### What stands in the way
+
+Of the 17.6 s between the median and the limit:
+
+1. **Storage is nearly unused for the first 10 s.** The output is written only after the submission and four serial steps. Between the first snapshot and the last stage,
+   88 to 94% of the slots idled, and the tasks need about 130 CPU seconds, or 0.3 s on 400 slots. Each step lasts as long as its slowest task's reads and fsync.
+   This part should not grow with the input, which I did not measure.
+2. **The last stage takes 5.4 s more than the limit.** Its workers send 2.0 to 2.2 GB/s against the copy's 2.4, and 2.9 s are its tail. The copy's own tail was 6 s. Only faster storage or fewer bytes would gain much.
+3. **The last check and the commit take 2.1 s,** and 4.3 s of the refresh. Most of the check is its wait for late reports of writes.
+4. **A slow fsync in a key stage is repeated late (10 s of the 48 s run).** Four tasks of stage0 entered fsync after 1 s and were duplicated after 10 s. The median task took 1.9 s, the duplicates took 1.7 s, and most slots idled.
+   Three earlier duplicates had lost. That probably used up the budget of `slow_writes.py`, which is one duplicate plus one for each doubling in a stage of 94 tasks. I did not confirm it, or find which server was slow.
+5. **Equal jobs get different task counts.** stage0 had 47 to 94 tasks, and the last stage 400 or 800. The new commit's two default or groups-off runs with 400 took 20.8 and 27.5 s for that stage, and those with 800 took 14.7 to 21.4.
+   Two runs do not prove a loss. The likely cause is `tail_task_bytes`, which still follows the lookup time at the driver's start.
+
+No limit here: the workers' processors (17% busy), the master (a fifth of a core) and the driver (an eighth).
+
+**Wrong guess.** The plan assumed that a quarter of the cluster would show the first run's problems. The old commit ran 3.8 times as fast on it, with the same bytes for each machine,
+and the plain copy 3.4 to 4.5 times. These runs cannot tell how much of that is the size, and how much the hosts' load.
