@@ -10,8 +10,9 @@ import pytest
 
 from partita.client.job import JobClient
 from partita.client.overview import read_overview
+from partita.storage.cleanup import clean_up_job
 from partita.storage.garbage_collection import collect_garbage
-from partita.storage.job_index import is_index_complete
+from partita.storage.job_index import IndexEntry, add_entries, is_index_complete
 from partita.storage.job_store import JobStore
 from partita.storage.lost_job_directories import fail_jobs_without_directory
 from partita.storage.mount import initialize_storage
@@ -90,3 +91,15 @@ def test_gc_reads_no_job_whose_details_it_has_removed(tmp_path):
     assert collect_garbage(storage, time.time() + 1, retention_seconds=0).removed_file_count
     with mock.patch.object(JobStore, "read_history", side_effect=AssertionError):
         assert not collect_garbage(storage, time.time() + 1, retention_seconds=0).problems
+
+
+def test_job_is_collected_if_gc_with_a_fast_clock_ran_during_its_submission(tmp_path):
+    storage = initialize_storage(tmp_path / "storage")
+    add_entries(storage, [IndexEntry(int(time.time() * 1e6), "overwrite", "late")])
+    collect_garbage(storage, time.time() + 2 * 86400)
+    with mock.patch("partita.storage.submission.add_entries"):  # That step of the submission preceded gc.
+        commit_job(store := create_job(storage, "late", tmp_path / "output", True), [1])
+    clean_up_job(store, store.read_history())  # gc would index an open job again.
+    assert (listings_path := tmp_path / "storage/jobs/late/listings").exists()
+    assert not collect_garbage(storage, time.time() + 8 * 86400).problems
+    assert not listings_path.exists()

@@ -88,8 +88,12 @@ def _select_jobs(storage: Storage, open_job_ids: set[str], max_submitted_at: flo
 
 
 def _update_entries(storage: Storage, job_id: str, entries: list[IndexEntry], now: float) -> None:
-    """A recent entry stays queued: its submission may be in progress, or an old driver may still write a log."""
-    if not entries or is_present(storage, layout.get_job_directory(job_id)):
+    """A recent entry stays queued, because an old driver may still write a log.
+
+    So does the entry of an absent job, at any age: no clock proves that its submission has ended.
+    """
+    is_submitted = bool(entries) and is_present(storage, layout.get_record_directory(job_id))
+    if not is_submitted or is_present(storage, layout.get_job_directory(job_id)):
         return
     with suppress(PermissionError), ignore_full_storage():
         for entry in entries:
