@@ -17,7 +17,7 @@ and special cases that the docs omit. [`bugs/`](bugs) has one file for each bug,
 | Delta tables | [refresh](refresh.md), [incremental-plan](incremental-plan.md), [stale-values](stale-values.md), [table-measures](table-measures.md), [table-ageing](table-ageing.md), [table-log](table-log.md), [table-integrity](table-integrity.md) |
 | Retained state | [retained-runs](retained-runs.md), [evidence-for-reuse](evidence-for-reuse.md), [next-full-run](next-full-run.md) |
 | Python functions | [python-api](python-api.md), [python-functions](python-functions.md), [function-shipping](function-shipping.md), [function-versions](function-versions.md), [package-routing](package-routing.md), [call-stages](call-stages.md), [cached-results](cached-results.md), [file-generators](file-generators.md), [slow-functions](slow-functions.md), [function-error-limit](function-error-limit.md) |
-| Scheduling | [task-sizing](task-sizing.md), [speculation](speculation.md), [slow-writes](slow-writes.md), [prefixes](prefixes.md), [shared-reads](shared-reads.md), [storage-congestion](storage-congestion.md), [bounded-driver](bounded-driver.md), [busy-driver](busy-driver.md), [dispatch](dispatch.md), [input-file-costs](input-file-costs.md), [scheduler-processes](scheduler-processes.md) |
+| Scheduling | [task-sizing](task-sizing.md), [speculation](speculation.md), [slow-writes](slow-writes.md), [prefixes](prefixes.md), [shared-reads](shared-reads.md), [storage-congestion](storage-congestion.md), [bounded-driver](bounded-driver.md), [busy-driver](busy-driver.md), [dispatch](dispatch.md), [input-file-costs](input-file-costs.md), [scheduler-processes](scheduler-processes.md), [large-takeovers](large-takeovers.md) |
 | Failures | [lineage-and-recovery](lineage-and-recovery.md), [lost-files](lost-files.md), [storage-errors](storage-errors.md), [deadlines](deadlines.md), [failure-cost](failure-cost.md) |
 | Processes | [control-plane](control-plane.md), [worker-processes](worker-processes.md), [command-start-up](command-start-up.md), [web-ui](web-ui.md) |
 | Checks in a job | [row-ledger](row-ledger.md), [read-back](read-back.md), [verify-on-cluster](verify-on-cluster.md) |
