@@ -24,7 +24,7 @@ and special cases that the docs omit. [`bugs/`](bugs) has one file for each bug,
 | Testing | [simulator](simulator.md), [history-check](history-check.md), [fuzzing](fuzzing.md), [catalog-fuzzing](catalog-fuzzing.md), [planted-faults](planted-faults.md), [restored-checks](restored-checks.md) |
 | Audits | [code-audit](code-audit.md), [executor-size](executor-size.md), [planner-audit](planner-audit.md), [suspected-sql-bugs](suspected-sql-bugs.md), [input-and-write-audit](input-and-write-audit.md), [review-caches](review-caches.md), [stale-rows](stale-rows.md) |
 | Speed | [main-job-speed](main-job-speed.md), [idle-cores](idle-cores.md), [one-machine-breakdown](one-machine-breakdown.md), [huge-pages](huge-pages.md), [full-run-speed](full-run-speed.md), [other-jobs](other-jobs.md), [task-overhead](task-overhead.md), [storage-latency](storage-latency.md), [metadata-operations](metadata-operations.md), [machine-scaling](machine-scaling.md), [time-breakdown](time-breakdown.md), [refresh-speed](refresh-speed.md), [refresh-at-scale](refresh-at-scale.md) |
-| Figures of releases | [cost-of-fixes](cost-of-fixes.md), [final-figures](final-figures.md), [unrepeated-measurements](unrepeated-measurements.md), [release-comparison](release-comparison.md), [earlier-measurements](earlier-measurements.md) |
+| Figures of releases | [cost-of-fixes](cost-of-fixes.md), [cost-of-deleting-guesses](cost-of-deleting-guesses.md), [final-figures](final-figures.md), [unrepeated-measurements](unrepeated-measurements.md), [release-comparison](release-comparison.md), [earlier-measurements](earlier-measurements.md) |
 
 These decisions replaced earlier mechanisms, so read them before the older entries of their subject.
 
