@@ -356,6 +356,8 @@ class ExecutorPool:
 
     def _enforce_limits(self) -> None:
         for executor, running in list(self._running.items()):
+            if self._running.get(executor) is not running:  # The failure of another subtask has stopped its group.
+                continue
             executor.trim_log()
             resident_bytes, limit_bytes = executor.read_resident_bytes(), running.memory_limit_bytes
             if resident_bytes > limit_bytes:
