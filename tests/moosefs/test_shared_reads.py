@@ -62,7 +62,7 @@ def test_three_jobs_share_their_reads_while_a_fourth_fails(
     is_retained = has_retained_run(reports[0])
     assert is_retained or has_checks
     assert count_page_scans(reports if is_retained else reports[1:]) == 1
-    if not is_retained and read_ratio >= 1.6:
+    if not is_retained and 1.6 <= read_ratio < 2.5:
         pytest.xfail(UNCHECKED_RUN)  # The ratio then depends on timing. The next test shows the issue strictly.
     # The ratio is about 1.35. It is 1.7 if tasks ignore which worker holds their input, and 3.1 without a cache.
     assert 1 < read_ratio < 1.6
@@ -76,6 +76,8 @@ def test_jobs_share_the_scan_of_a_job_that_fails_before_its_check(
     (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION + DELAY_CHECKS)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     reports, _ = run_concurrent_jobs(cluster, tmp_path)
+    assert count_page_scans(reports[1:]) <= 1
+    assert count_page_scans(reports) == 1 or not has_retained_run(reports[0])
     with expect_known_issue():
         assert count_page_scans(reports) == 1
 
