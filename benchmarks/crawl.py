@@ -17,6 +17,7 @@ ROOT = Path(__file__).resolve().parents[1]
 PEER_REQUIREMENTS = {
     "duckdb": ["duckdb==2.0.1"],
     "polars": ["polars==2.2.0"],
+    "sail": ["pysail==0.7.2", "pyspark-client==4.2.0"],
     "spark": ["pyspark==4.3.0"],
     "smallpond": ["smallpond==0.15.0", "duckdb==1.2.2", "numpy<2", "pandas<3", "setuptools<80"],
     "daft": ["daft[ray]==0.7.26"],
@@ -29,6 +30,7 @@ SYSTEMS = {
     "duckdb": ("duckdb", [[], SMALL_ROW_GROUPS]),
     "duckdb-two-pass": ("duckdb", [["--two-pass"], ["--two-pass", *SMALL_ROW_GROUPS]]),
     "polars": ("polars", [[], SMALL_ROW_GROUPS]),
+    "sail": ("sail", [[], ["--tuned"]]),
     "spark": ("spark", [[], ["--tuned"]]),
     "smallpond": ("smallpond", [[], ["--shuffle-codec", "UNCOMPRESSED", "--producers", "16", "--partitions", "32"]]),
     "daft": ("daft", [[], ["--shuffle-algorithm", "flight_shuffle"]]),
@@ -41,6 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("data_directory", type=Path, help="written by examples/generate_crawl.py")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     parser.add_argument("--checkouts", nargs="+", default=[], help="of other Partita versions, each with its .venv")
+    parser.add_argument("--tuned-only", action="store_true", help="do not try the peers' default settings")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--codec", choices=["zstd", "snappy"], default="zstd")
@@ -87,7 +90,7 @@ def main() -> None:
     expected = fingerprint_script(text, args.data_directory)
     measurements: dict[str, list[Measurement]] = defaultdict(list)
     systems = {name: SYSTEMS[name] for name in args.systems} | {path: (path, [[]]) for path in args.checkouts}
-    candidates = {system: option_lists for system, (_, option_lists) in systems.items()}
+    candidates = {system: lists[-1:] if args.tuned_only else lists for system, (_, lists) in systems.items()}
     floors = []
     with tempfile.TemporaryDirectory() as directory:
         script, output = Path(directory, "clean.sql"), Path(directory, "output")
@@ -111,13 +114,14 @@ def main() -> None:
             measurements[system].append(measurement)
             candidates[system] = [best_options]
     print(f"{expected.row_count:,} rows, equal in every run. Codec floor, CPU seconds: {format_seconds(floors)}")
-    print("| System | Wall seconds | Median | Relative | With sync | CPU seconds |\n" + "|---" * 6 + "|")
+    print("| System | Wall seconds | Median | Relative | With sync | CPU seconds | Settings |\n" + "|---" * 7 + "|")
     medians = {system: statistics.median(run.wall_seconds for run in runs) for system, runs in measurements.items()}
     for system, runs in measurements.items():
         synced_seconds = statistics.median(run.wall_seconds + run.sync_seconds for run in runs)
         cells = [system, format_seconds([run.wall_seconds for run in runs])]
         cells += format_seconds([medians[system], medians[system] / medians[args.systems[0]], synced_seconds]).split()
-        print(f"| {' | '.join(cells)} | {format_seconds([run.cpu_seconds for run in runs])} |")
+        cells += [format_seconds([run.cpu_seconds for run in runs]), " ".join(candidates[system][0])]
+        print(f"| {' | '.join(cells)} |")
 
 
 if __name__ == "__main__":

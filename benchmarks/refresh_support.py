@@ -26,13 +26,13 @@ BYTE_FIELDS = ("input_bytes", "shuffle_bytes", "shuffle_read_bytes", "output_byt
 class NightlyJob:
     """directory holds pages/, blocklist/, the table and the cluster's storage."""
 
-    def __init__(self, directory: Path, cores: list[int]) -> None:
-        self.directory, self.cores = directory, cores
+    def __init__(self, directory: Path, cores: list[int], python: Path = Path(sys.executable)) -> None:
+        self.directory, self.cores, self.python = directory, cores, python
         self.table, self.storage = directory / "table", directory / "storage"
         self.script = SCRIPT
 
     def run_command(self, *arguments: object) -> str:
-        command = ["taskset", "-c", ",".join(map(str, self.cores)), sys.executable, "-m", "partita", *arguments]
+        command = ["taskset", "-c", ",".join(map(str, self.cores)), self.python, "-m", "partita", *arguments]
         result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
         assert result.returncode == 0, result.stderr
         return result.stdout
@@ -66,9 +66,9 @@ class NightlyJob:
 
 
 @contextmanager
-def start_cluster(core_count: int) -> Iterator[NightlyJob]:
+def start_cluster(core_count: int, python: Path = Path(sys.executable)) -> Iterator[NightlyJob]:
     with tempfile.TemporaryDirectory() as directory:
-        job = NightlyJob(Path(directory), select_cores(core_count))
+        job = NightlyJob(Path(directory), select_cores(core_count), python)
         for name in ("pages", "blocklist"):
             (job.directory / name).mkdir()
         job.run_command("cluster", "start", "--storage", job.storage)
