@@ -16,6 +16,7 @@ An OPTION goes to `partita run`, except these:
     --slots=N            goes to the workers
     cluster=NAME         runs with the same NAME share their storage directory, and so their state and Delta table
     config.FIELD=N       replaces that field of the drivers' SchedulerConfig
+    request_rate=N       limits the master to N requests a second while the run is timed; see --rate-file
     jobs=N, delay=SECONDS
                          run N variants of the job, submitted SECONDS apart
     outputs=N            write those N variants from one job, which decodes the input once
@@ -77,6 +78,7 @@ class Run:
         self.options = [option for option in options if option.startswith("--") and option not in self.worker_options]
         parameters = dict(option.split("=") for option in options if "=" in option and not option.startswith("--"))
         self.delay_seconds = float(parameters.get("delay", 0))
+        self.request_rate = parameters.get("request_rate") if args.role == "master" else None
         self.output_share = float(parameters.get("share", OUTPUT_SHARE))
         self.config_fields = {
             name.removeprefix("config."): int(value) for name, value in parameters.items() if name.startswith("config.")
@@ -118,6 +120,8 @@ class Run:
             run_workload = start_engine(stack)
             self.gather_values()
             self._prepare_node()
+            if self.request_rate:
+                self.args.rate_file.write_text(self.request_rate)
             self.gather_values()
             if self.trace:
                 self.trace.start_sampling()
@@ -127,6 +131,8 @@ class Run:
                 result = run_workload() if self.is_client or self.version == "copy" else {}
                 self.gather_values()
             fault_thread.join()
+            if self.request_rate:
+                self.args.rate_file.unlink()
             result |= self.fault_status | summarize_usage(self.gather_values((self.args.role, usage)))
             if self.version != "copy":  # The driver cleans up meanwhile.
                 digests = self.gather_values(list(map(self._compute_digest, directories)) if self.is_compute else None)
@@ -411,6 +417,7 @@ def main() -> None:
     parser.add_argument("--moosefs-state", type=Path, help="this node's state directory, for faults and CPU times")
     parser.add_argument("--mount-name", help="this node's mount, if the state directory has several")
     parser.add_argument("--has-master", action="store_true", help="the master's machine runs this program too")
+    parser.add_argument("--rate-file", type=Path, help="that of tools.metadata_rate_limit, on the master's machine")
     parser.add_argument("--keep-caches", action="store_true", help="for nodes that share one machine")
     parser.add_argument("--trace-directory", type=Path, help="the client saves traces here, for time_breakdown")
     parser.add_argument("--interface", default="eth0", help="the network interface whose traffic is counted")

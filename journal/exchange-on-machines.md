@@ -112,3 +112,30 @@ pages' retained run, which the job of 200 TB does.
 ## Not explained
 
 The tasks of a fault-free run read 35.7 GB of input, twice its size, in 707dfd4 too. With workers cut off they read 29.5 GB.
+
+## Second comparison: a saturated metadata server
+
+### Question
+
+No run so far had the conditions of 200 TB, where the keys take half of the job and opens bind their stages. Do groups beat levels under
+those conditions? And is the scheduler's own choice, which now [measures the storage](open-price.md#measuring-the-storage), near the fastest layout?
+
+### Design and rule, written before the runs
+
+| | 200 TB | This comparison |
+|---|---|---|
+| Workers | 400 of 32 slots | 24 of 8 |
+| Opens of an exchange between groups, over those of two levels (W², over 3 N^(4/3) for N slots) | 0.18 | 0.17 |
+| Metadata requests a second for each worker | 60, at the model's 24,000 | 62, at 1,500 |
+| Pages for each slot | About 8 million | 1.5 million, with texts of a twentieth of their length |
+
+**The metadata server is slowed on purpose.** 24 machines cannot saturate a master, so `tools.metadata_rate_limit` relays their requests at a fixed rate.
+The master, the chunkservers and the mounts are real.
+
+1. Pilot runs try up to three prices of an open for levels, with groups off, and as many for groups. Each keeps its fastest price. Pilot runs do not count.
+2. Three rounds, each in another order, time groups, levels, the scheduler's choice, 707dfd4 and a plain copy. Every job's output is checked.
+3. **Groups stay if they beat levels in all three rounds, and the median job by 10% or more.** Otherwise they have won nowhere, and are removed.
+4. The scheduler's choice is near the fastest layout if its median is within 10% of that layout's. Otherwise its price is wrong, and must be fixed.
+5. The same layouts run without the limit, to check the choice where opens are cheap.
+
+Expected: groups win by about a fifth with the limit, and lose without it. The scheduler overestimates the rate, because it measures only opens of input files.

@@ -46,6 +46,7 @@ _DELAYED_NETWORK_COMMANDS = f"""link set lo up
 tuntap add delay mode tun
 addr add 192.0.2.2 peer {NAMESPACE_ADDRESS} dev delay
 link set delay mtu 60000 txqueuelen 10000 up"""
+MASTER_PORT = 9421
 FIRST_CHUNKSERVER_PORT = 9422
 START_TIMEOUT_SECONDS = 120
 MISSING_CHART_VALUE = 2**64 - 1
@@ -113,6 +114,8 @@ class MooseFs:
     """start_local adds this to every round trip between the mounts and the servers. Needs /dev/net/tun."""
     has_client_caches: bool = False
     """Mounts cache directory entries and attributes for a second, which is the default of mfsmount."""
+    master_port: int = MASTER_PORT
+    """The port to which mounts connect."""
 
     def start_local(self, chunkserver_count: int = 3, mount_count: int = 1, timeout_seconds: int = 30) -> list[Path]:
         """Starts a whole instance in a new network namespace, and returns the mount points."""
@@ -169,7 +172,7 @@ class MooseFs:
         mount_point = mount_point or directory / "root"
         (directory / "mount_point").write_text(str(mount_point))
         mount_point.mkdir(parents=True, exist_ok=True)
-        options = f"mfsnice=0,mfsallowoomkiller,mfstimeout={timeout_seconds}"
+        options = f"mfsnice=0,mfsallowoomkiller,mfstimeout={timeout_seconds},mfsport={self.master_port}"
         options += "" if self.has_client_caches else ",mfsattrcacheto=0,mfsdirentrycacheto=0"
         # Without nonempty, a file that was written to the bare mount point would prevent every later mount.
         command = ["mfsmount", "-f", "-H", self.master_host, str(mount_point), "-o", f"{options},nonempty"]
@@ -372,6 +375,7 @@ def main() -> None:
     parser.add_argument("action", choices=["install", "start", "stop", "master", "chunkserver", "mount", "counters"])
     parser.add_argument("state_directory", type=Path, nargs="?")
     parser.add_argument("--master", default=NAMESPACE_ADDRESS, metavar="HOST", help="the master's host")
+    parser.add_argument("--master-port", type=int, default=MASTER_PORT, help="mount: the port of the master or a relay")
     parser.add_argument("--durable", action="store_true", help="survive power loss; pass to every server")
     parser.add_argument("--chunkservers", type=int, default=3, help="start: number of chunkservers")
     parser.add_argument("--mounts", type=int, default=1, help="start: number of mounts")
@@ -389,7 +393,13 @@ def main() -> None:
     if args.action in ("chunkserver", "mount") and args.master == NAMESPACE_ADDRESS:
         parser.error(f"{args.action} needs --master")
     master_host = "localhost" if args.action == "master" else args.master
-    service = MooseFs(args.state_directory, master_host, args.durable, has_client_caches=args.client_caches)
+    service = MooseFs(
+        args.state_directory,
+        master_host,
+        args.durable,
+        has_client_caches=args.client_caches,
+        master_port=args.master_port,
+    )
     match args.action:
         case "start":
             print(*service.start_local(args.chunkservers, args.mounts, args.timeout), sep="\n")
