@@ -6,6 +6,7 @@ import duckdb
 import pytest
 
 from partita.model.errors import PlanningError
+from tests.support.inline import run_script
 from tests.support.text_input import check_bad_file, run_query
 
 FORMATS = ["parquet", "csv", "json"]
@@ -138,15 +139,52 @@ def test_excluded_file_with_an_equal_key_may_have_another_schema(file_format):
     assert run_query(f"FROM read_{file_format}('k=*/*.{file_format}'{options}) WHERE k = 'en'") == [(1, "en")]
 
 
-def test_excluded_parquet_file_may_be_incomplete():
-    for key_value in ("de", "en"):
-        write_partition("parquet", key_value, f"'{key_value}'")
-    Path("k=de/1.parquet").write_bytes(b"PAR1")
-    assert run_query("SELECT k FROM 'k=*/*.parquet' WHERE k = 'en'") == [("en",)]
+@pytest.mark.parametrize("extension", [*FORMATS, "csv.gz", "json.gz"])
+@pytest.mark.parametrize("select_list", ["1 AS id, 'de' AS K", "'de' AS k", "'de' AS k, 0.5 AS added, 'a' AS id"])
+def test_key_that_only_an_excluded_file_stores_is_checked(extension, select_list):
+    for index in range(40):  # More files than any reader samples.
+        write_partition(extension, "de" if index == 0 else f"e{index}", "'de'", "other")
+    Path("k=fr").mkdir()
+    query = f"SELECT id FROM 'k=*/*.{extension}' WHERE k = 'de'"
+    duckdb.execute(f"COPY (SELECT {select_list}) TO 'k=fr/0.{extension}'")
+    check_bad_file(query, "holds 'de', which the directory k=fr would replace")
+    with pytest.raises(PlanningError, match="holds 'de'"):
+        run_query("SELECT getvariable('total')", f"SET VARIABLE total = (SELECT sum(id) FROM ({query}));")
+    duckdb.execute(f"COPY (SELECT {select_list.replace('de', 'fr', 1)}) TO 'k=fr/0.{extension}'")
+    assert run_query(query) == [(1,)]
+
+
+@pytest.mark.parametrize("extension", [*FORMATS, "csv.gz", "json.gz", "csv.zst", "json.zst"])
+@pytest.mark.parametrize("name", ["k", "other"])
+def test_excluded_file_may_be_damaged(extension, name):
+    for index in range(40):
+        write_partition(extension, f"e{index}", f"'e{index}'", name)
+    Path("k=fr").mkdir()
+    duckdb.execute(f"COPY (SELECT hash(range) AS id, 'fr' AS {name} FROM range(9999)) TO 'k=fr/0.{extension}'")
+    content = Path(f"k=fr/0.{extension}").read_bytes()
+    end = content.rindex(b",", 0, len(content) // 2) if extension == "csv" else len(content) // 2
+    for index, damaged in enumerate((content[:end], b"", b"\xff\0" * 99)):
+        Path(f"k=fr/{index}.{extension}").write_bytes(damaged)
+    assert run_query(f"SELECT id FROM 'k=*/*.{extension}' WHERE k = 'e0'") == [(1,)]
+
+
+def test_excluded_csv_file_is_checked_if_the_others_have_no_delimiter():
+    for key_value, content in (("de", "id\n1\n"), ("fr", "id;k\n2;de\n")):
+        Path(f"k={key_value}").mkdir()
+        Path(f"k={key_value}/0.csv").write_text(content)
+    check_bad_file("SELECT id FROM 'k=*/*.csv' WHERE k = 'de'", "holds 'de', which the directory k=fr would replace")
+
+
+def test_call_that_states_its_columns_opens_no_excluded_file():
+    write_partition("json", "de", "'de'", "other")
+    write_partition("json", "fr", "'de'")
+    query = "FROM read_json('k=*/*.json', columns = {id: 'INTEGER'}) WHERE k = 'de'"
+    job = run_script(f"COPY ({query}) TO '{Path('output').absolute()}' (FORMAT parquet)")
+    assert [len(listing) for listing in job.planned_job.listings] == [1]
 
 
 @pytest.mark.parametrize("file_format", FORMATS)
-def test_file_that_another_key_excludes_is_not_opened(file_format):
+def test_stored_key_does_not_matter_in_a_file_that_another_key_excludes(file_format):
     for day, key_value, stored_value in ((1, "de", "de"), (1, "en", "en"), (2, "de", "en")):
         (directory := Path(f"day={day}/k={key_value}")).mkdir(parents=True)
         duckdb.execute(f"COPY (SELECT {day} AS id, '{stored_value}' AS k) TO '{directory}/0.{file_format}'")

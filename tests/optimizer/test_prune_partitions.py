@@ -52,7 +52,7 @@ def test_scan_lists_only_partitions_that_can_match(tmp_path: Path, query: str, f
     text = f"CREATE VIEW t AS FROM '{tmp_path}/t/*/*/*.parquet'; COPY ({query}) TO '{{output}}' (FORMAT parquet)"
     job = run_script(text, variables={"output": str(tmp_path / "output")})
     assert_matches_duckdb(text, tmp_path / "output")
-    assert [len(listing) for listing in job.planned_job.listings] == file_counts
+    assert [len(listing) for listing in job.planned_job.omit_key_checks().listings] == file_counts
 
 
 def test_merged_readers_keep_the_files_of_a_scan_with_random_values(tmp_path: Path) -> None:

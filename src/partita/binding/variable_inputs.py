@@ -9,7 +9,8 @@ from partita.duckdb_adapter.error_texts import PATH_ERRNOS, is_storage_fault, sh
 from partita.duckdb_adapter.variable_settings import ignore_float_bounds
 from partita.files.interface import VersionMismatchError
 from partita.files.stores import select_store
-from partita.formats.hive import restrict_to_stored_keys
+from partita.formats.file_checker import FileChecker
+from partita.formats.hive import StoredKeyError
 from partita.formats.registry import get_format
 from partita.model.duration_units import check_duration_units
 from partita.model.errors import DateFormatError, DurationUnitError, PlanningError, StorageUnavailableError
@@ -25,17 +26,12 @@ def check_variable_input(
         try:
             checker.check_client_file(path)
         except (ValueError, OSError, DateFormatError, duckdb.Error) as error:
-            is_outage = isinstance(error, OSError) and error.errno and error.errno not in PATH_ERRNOS
-            if is_outage or (isinstance(error, duckdb.Error) and is_storage_fault(error)):
-                raise StorageUnavailableError(f"cannot read {path}: {error}") from error
+            _raise_outage(path, error)
             with ignore_float_bounds(connection):  # With statistics, a join with an empty table would have no scan.
                 is_omitted = is_excluded(path)
-            if is_omitted:
-                if (key_source := restrict_to_stored_keys(source)).field_usage.paths:
-                    check_variable_input(connection, key_source, [path], lambda _: False)
-                continue
-            message = shorten_message(error) if isinstance(error, duckdb.Error) else str(error)
-            raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from error
+            if defect := _find_key_mismatch(checker, path) if is_omitted else error:
+                message = shorten_message(defect) if isinstance(defect, duckdb.Error) else str(defect)
+                raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from defect
     with suppress(DurationUnitError):
         check_duration_units(checker.duration_fields)
         return
@@ -44,6 +40,23 @@ def check_variable_input(
             check_duration_units(item for item in checker.duration_fields if not is_excluded(item.path))
     except DurationUnitError as error:
         raise PlanningError(f"in an input of SET VARIABLE, {error}") from error
+
+
+def _find_key_mismatch(checker: FileChecker, path: str) -> StoredKeyError | None:
+    """No other defect of an excluded file matters."""
+    try:
+        checker.check_stored_keys(path)
+    except StoredKeyError as error:
+        return error
+    except (ValueError, OSError, duckdb.Error) as error:
+        _raise_outage(path, error)
+    return None
+
+
+def _raise_outage(path: str, error: Exception) -> None:
+    is_outage = isinstance(error, OSError) and error.errno and error.errno not in PATH_ERRNOS
+    if is_outage or (isinstance(error, duckdb.Error) and is_storage_fault(error)):
+        raise StorageUnavailableError(f"cannot read {path}: {error}") from error
 
 
 def check_unchanged(

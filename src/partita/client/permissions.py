@@ -28,6 +28,10 @@ def read_output_umask(storage: PosixStorage, output_path: str) -> int:
         return next(int(line.split()[1], 8) for line in status if line.startswith(b"Umask:")) & 0o077
 
 
+def get_credentials() -> Credentials:
+    return Credentials(os.geteuid(), (os.getegid(), *os.getgroups()))
+
+
 @translate_storage_errors()
 def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> Credentials | None:
     """Raises PlanningError if this user may not read an input file. Returns the user if the tasks must check the rest.
@@ -40,7 +44,7 @@ def check_permissions(storage: PosixStorage, planned_job: PlannedJob) -> Credent
     listings = zip(planned_job.plan.sources, planned_job.listings, strict=True)
     paths = [file.path for source, listing in listings if not source.is_replaced_table for file in listing]
     paths = [path for path in paths if not is_object_url(path)]  # Each node has its own credentials.
-    user = Credentials(os.geteuid(), (os.getegid(), *os.getgroups()))
+    user = get_credentials()
     if paths and len(paths) > (_MAX_REMOTE_FILE_COUNT if is_on_network_mount(paths[0]) else _MAX_LOCAL_FILE_COUNT):
         if user.user_id == 0:  # Even if the file service restricts root, root can become the workers' user.
             return None

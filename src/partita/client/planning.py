@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from partita.binding.front_end import has_file_variable, list_reader_calls
 from partita.client.errors import JobIdRequiredError
 from partita.client.output_reads import select_output_directories, select_output_links
-from partita.client.permissions import check_permissions, read_output_umask
+from partita.client.permissions import check_permissions, get_credentials, read_output_umask
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
 from partita.duckdb_adapter.databases import borrow_database
@@ -171,12 +171,14 @@ def _plan_sources(
     if isinstance(job.plan.sink, TableSink):
         _check_read_versions(latest_tables, job.plan.sink)
     sink = replace(job.plan.sink, umask=umask)
+    read_job = job.omit_key_checks()
     plan = replace(
         job.plan,
         sink=sink,
-        submitter=check_permissions(storage, job),
+        submitter=check_permissions(storage, read_job),
+        key_check_reader=get_credentials() if is_shared and len(read_job.listings) < len(job.listings) else None,
         watermark_ns=resolved_inputs.watermark_ns,
-        directory_hashes=hash_directories(file.path for listing in job.listings for file in listing),
+        directory_hashes=hash_directories(file.path for listing in read_job.listings for file in listing),
     )
     return replace(job, plan=plan), sources
 
@@ -232,6 +234,7 @@ def _check_read_versions(sources: Sequence[Source], sink: TableSink) -> None:
 
 
 def _build_spec(request: JobRequest, planned_job: PlannedJob) -> JobSpec:
+    planned_job = planned_job.omit_key_checks()
     plan = planned_job.plan
     schemas = [(source.columns, source.options) for source in plan.sources]
     functions = [function.identity for function in request.functions]

@@ -59,7 +59,7 @@ class Pipeline:
     def _input_bytes(self) -> int:
         """Of the largest input. A trial checks the same share as the full job, whose cost it projects."""
         sizes = [1]
-        for source in self.plan.sources:
+        for source in (item for item in self.plan.sources if not item.is_key_check):
             sizes.append(source.file_sample.total_bytes if source.file_sample else source.estimated_bytes)
             sizes.append(
                 int(source.estimated_row_count * sum(source.estimated_column_widths.values()) / _DECODED_RATIO)

@@ -101,8 +101,14 @@ class Session:
         self.file_system.remove_files()
         self.object_files.remove_files()
         self._csv_pieces.close_files()
+        self.raise_stream_error()
+
+    def raise_stream_error(self) -> None:
+        """Forgets the exceptions, so the task may continue."""
         if self._stream_errors:
-            raise self._stream_errors[0]
+            error = self._stream_errors[0]
+            self._stream_errors.clear()
+            raise error
 
     def close(self) -> None:
         self._database.close()

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
-from partita.formats.hive import format_key_mismatch, parse_partitions
+from partita.formats.hive import StoredKeyError, format_key_mismatch, parse_partitions
 from partita.ir.quoting import quote_identifier
 from partita.model.duration_units import DurationField
 from partita.model.identifiers import fold_case
@@ -36,6 +36,13 @@ class FileChecker(ABC):
     def check_client_file(self, path: str) -> None:
         """Checks a file of SET VARIABLE, also for the damage that a task would find, since no task reads it."""
 
+    @abstractmethod
+    def check_stored_keys(self, path: str) -> bool:
+        """Makes only the check of check_file that raises StoredKeyError, and reads no more than that needs.
+
+        Returns whether the file's schema alone shows that it stores no used hive key.
+        """
+
     def _check_hive_keys(self, path: str, stored_call: str, fields: Mapping[str, DuckDBPyType] | None = None) -> bool:
         """stored_call reads path without its hive keys, and has fields. Returns whether those include a used key."""
         if not (keys := self._list_used_keys(path)):
@@ -46,7 +53,7 @@ class FileChecker(ABC):
             name, condition = quote_identifier(key), format_key_mismatch(key, keys[key], types[fold_case(key)])
             sql = f"SELECT {name}::VARCHAR FROM {stored_call} WHERE {condition} LIMIT 1"
             for (value,) in self._connection.execute(sql).fetchall():
-                raise ValueError(
+                raise StoredKeyError(
                     f'column "{key}" holds {value[:EXAMPLE_LENGTH]!r}, which the directory {key}={keys[key]} would '
                     "replace. Pass hive_partitioning = false to read the stored values."
                 )

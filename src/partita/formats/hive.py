@@ -4,11 +4,7 @@ import re
 from collections.abc import Sequence
 from urllib.parse import unquote
 
-from msgspec.structs import replace
-
 from partita.ir.quoting import quote_identifier, quote_string
-from partita.model.identifiers import fold_case
-from partita.model.plan import FieldUsage, Source
 
 _SPELLED_TYPES = ("DECIMAL(38, 15)", "TIMESTAMPTZ", "BOOLEAN")
 _EXACT_TYPES = {"DATE": "TIMESTAMP"} | {
@@ -16,6 +12,10 @@ _EXACT_TYPES = {"DATE": "TIMESTAMP"} | {
 }
 """For the stored types to which a cast would round the key, a type that holds both."""
 _SEPARATOR = re.compile(r"[/\\]")
+
+
+class StoredKeyError(ValueError):
+    """A file stores a column with the name of a hive key, and with another value."""
 
 
 def parse_partitions(path: str) -> dict[str, str]:
@@ -45,12 +45,6 @@ def format_key_mismatch(key: str, escaped_value: str, stored_type: str) -> str:
     # The reader evaluates != on statistics and dictionaries, so equal text needs no cast.
     is_candidate = f"{name} != {value}" if stored_type == "VARCHAR" else f"{name} IS NOT NULL"
     return f"{is_candidate} AND ({is_equal}) IS NOT TRUE"
-
-
-def restrict_to_stored_keys(source: Source) -> Source:
-    """Returns a source whose files pass their checks if they are readable and store no other value of a used key."""
-    paths = tuple((fold_case(name),) for name in source.stored_key_names if source.field_usage.includes([name]))
-    return replace(source, field_usage=FieldUsage(paths, includes_unknown_columns=False))
 
 
 def select_representative_paths(paths: Sequence[str]) -> list[str]:

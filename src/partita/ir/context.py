@@ -30,8 +30,8 @@ class PlanContext:
     sources: list[Source] = field(default_factory=list)
     listings: list[tuple[InputFile, ...]] = field(default_factory=list)
     """These two are indexed by Scan.source_index."""
-    excluded_paths: set[str] = field(default_factory=set)
-    """The files that a scan omits only because of a hive key in Source.stored_key_names."""
+    excluding_keys: dict[str, frozenset[str]] = field(default_factory=dict)
+    """By the path of each file that a scan omits, the lower-case hive keys that it must not store with other values."""
     shared: dict[int, Operator] = field(default_factory=dict)
     """Subplans that are computed once and read by several SharedScans."""
     merged_ids: set[int] = field(default_factory=set)

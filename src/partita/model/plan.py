@@ -205,7 +205,9 @@ class Source(Record, frozen=True):
     row_group_sample: RowGroupSample | None = None
     file_sample: FileSample | None = None
     is_fully_pruned: bool = False
-    """A filter excludes every listed file: the one that an empty scan keeps, or those whose stored keys are checked."""
+    """A filter excludes every listed file: the one that an empty scan keeps, or those of is_key_check."""
+    is_key_check: bool = False
+    """No stage scans the files. The snapshot only compares the hive keys in field_usage with their stored columns."""
     max_directory_entry_count: int = 0
     """The size of the largest directory that holds one of the files, as far as it is known."""
     excess_bucket_row_count: int = 0
@@ -653,6 +655,8 @@ class Plan(Record, frozen=True):
     """The Python functions that the user's query calls under TRY, in lower case."""
     submitter: Credentials | None = None
     """If set, the snapshot tasks check that this user may read each input file."""
+    key_check_reader: Credentials | None = None
+    """If set, the error of a key check quotes a file only if this user may read it."""
     state_policy: StatePolicy = "off"
     fallback: Fallback | None = None
     watermark_ns: int = 0
@@ -706,3 +710,8 @@ class PlannedJob(Record, frozen=True):
     """The files of each source, in DuckDB's order."""
     variable_files: tuple[InputFile, ...] = ()
     """Those that SET VARIABLE has read or listed. They are not stored with the job."""
+
+    def omit_key_checks(self) -> "PlannedJob":
+        """Returns the job without its last sources, those with is_key_check, whose files give no rows."""
+        sources = tuple(source for source in self.plan.sources if not source.is_key_check)
+        return replace(self, plan=replace(self.plan, sources=sources), listings=self.listings[: len(sources)])

@@ -103,7 +103,7 @@ from partita.planner.sinks import (
 )
 from partita.planner.table.table_planner import TablePlanner
 from partita.sources.resolve import resolve_source
-from partita.sources.stored_keys import add_excluded_files
+from partita.sources.stored_keys import add_key_checks
 
 Rule = Callable[[Operator, PlanContext], Operator]
 """Applied to the Output and to each shared subplan, whose attributes it must keep."""
@@ -225,7 +225,7 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, st
         job = PlannedJob(plan, tuple(context.listings[index] for index in builder.source_indexes))
         job = table.complete_job(job) if table else job
         for source, listing in zip(bound.sources, bound.listings, strict=True):
-            job = add_excluded_files(job, source, listing, context.excluded_paths)
+            job = add_key_checks(job, source, listing, context.excluding_keys)
         return PlannedJob(job.plan, job.listings, bound.variable_files)
 
 

@@ -44,6 +44,7 @@ def find_replaced_files(
     read_snapshots returns those that the job has committed, the latest last. is_suspect selects the files for which
     a weak version is not enough, because the check of a saved task's last reads may have failed.
     """
+    job = job.omit_key_checks()
     sources = [item for item in zip(job.plan.sources, job.listings, strict=True) if not item[0].is_replaced_table]
     changes: dict[str, ObjectMetadata] = {}
     for source, listing in sources:

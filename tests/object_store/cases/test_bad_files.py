@@ -57,3 +57,25 @@ def test_refresh_does_not_advise_to_remove_a_denied_file(workspace, proxy):
     proxy.add_fault(r"GET .*/part-.*\.data", 403, float("inf"))
     message = workspace.run_job("--overwrite", exit_code=1)
     assert "access is denied" in message and "out of the table" not in message
+
+
+@pytest.mark.parametrize("extension", ["parquet", "csv", "jsonl", "jsonl.gz"])
+def test_excluded_object_may_be_denied_but_stores_no_other_key(cluster, url, proxy, tmp_path, extension):
+    def put_partition(index, select_list):
+        duckdb.sql(f"COPY (SELECT {select_list}) TO '{tmp_path}/0.{extension}'")
+        put_object(f"{url}/k={index}/0.{extension}", (tmp_path / f"0.{extension}").read_bytes())
+
+    def submit_job(name):
+        query = f"SELECT id FROM '{url}/*/*.{extension}' WHERE k = 10"
+        return cluster.submit_script(f"COPY ({query}) TO '{tmp_path}/{name}' (FORMAT parquet)")
+
+    for index in range(10, 50):
+        put_partition(index, f"{index} AS id")
+    denied_job = submit_job("denied")
+    fault = proxy.add_fault(r"GET \S*/k(=|%3D)48/", 403, float("inf"))
+    cluster.start_worker()
+    assert cluster.wait_for_job(denied_job).state == "committed" and fault.reached.is_set()
+    assert duckdb.sql(f"FROM '{tmp_path}/denied/*.parquet'").fetchall() == [(10,)]
+    proxy.reset()
+    put_partition(48, "48 AS id, 10 AS k")
+    assert "holds '10', which the directory k=48" in cluster.wait_for_job(submit_job("stored")).failure_message

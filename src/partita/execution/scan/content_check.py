@@ -3,8 +3,8 @@
 import os
 import shutil
 import tempfile
-from collections.abc import Hashable, Iterable
-from contextlib import ExitStack
+from collections.abc import Hashable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import cached_property
 from typing import IO
 
@@ -76,6 +76,13 @@ class ContentChecker:
         finally:
             self._verify_copy()  # A corrupt copy could hide a defect of the file, or show one that it does not have.
 
+    def check_stored_keys(self, path: str, schema_hash: str) -> None:
+        """schema_hash is empty for a text file."""
+        if schema_hash not in self._lossless_schemas:
+            with _translate_check_errors(path, path):
+                if self._checker.check_stored_keys(path):
+                    self._lossless_schemas.add(schema_hash)
+
     @cached_property
     def _copy(self) -> IO[bytes]:
         """One file serves all copies, because overwriting its pages is faster than allocating them."""
@@ -106,13 +113,19 @@ class ContentChecker:
 
     def _check_values(self, path: str, readable_path: str) -> bool:
         """Returns whether the file's schema alone shows that no value is lost."""
-        try:
+        with _translate_check_errors(path, readable_path):
             return self._checker.check_file(path, readable_path if readable_path != path else None)
-        except duckdb.OutOfMemoryException:
-            raise
-        except (duckdb.InternalException, duckdb.FatalException) as error:
-            # The database is invalid now, so every further file would appear to have a defect.
-            raise PermanentTaskError(f"DuckDB failed on input file {path}: {shorten_message(error)}") from error
-        except duckdb.Error as error:
-            message = restore_paths(shorten_message(error)).replace(readable_path, path)
-            raise (StorageUnavailableError if is_storage_fault(error) else ValueError)(message) from error
+
+
+@contextmanager
+def _translate_check_errors(path: str, readable_path: str) -> Iterator[None]:
+    try:
+        yield
+    except duckdb.OutOfMemoryException:
+        raise
+    except (duckdb.InternalException, duckdb.FatalException) as error:
+        # The database is invalid now, so every further file would appear to have a defect.
+        raise PermanentTaskError(f"DuckDB failed on input file {path}: {shorten_message(error)}") from error
+    except duckdb.Error as error:
+        message = restore_paths(shorten_message(error)).replace(readable_path, path)
+        raise (StorageUnavailableError if is_storage_fault(error) else ValueError)(message) from error

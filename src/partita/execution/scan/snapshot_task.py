@@ -4,7 +4,7 @@ import errno
 import os
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import pyarrow.parquet as pq
 import xxhash
@@ -21,13 +21,14 @@ from partita.execution.scan.snapshot import (
 )
 from partita.execution.session import open_session
 from partita.files.parallel import run_parallel
+from partita.formats.hive import StoredKeyError
 from partita.formats.parquet.calendar import list_legacy_types
 from partita.formats.parquet.durations import list_duration_fields, select_used_durations
 from partita.model import thresholds
 from partita.model.duration_units import DurationField, deduplicate_durations
 from partita.model.errors import BadFileError, InputFileError
 from partita.model.object_version import ObjectVersion
-from partita.model.plan import InputFile, Plan
+from partita.model.plan import Credentials, InputFile, Plan
 from partita.model.task import FileSnapshot, RowGroups, SnapshotBlock, SnapshotTask, TaskResult
 from partita.sources.defects import check_bad_file_unchanged, is_defect_current
 from partita.sources.versions import check_listed_version, read_metadata
@@ -40,7 +41,8 @@ from partita.storage.trees import open_tree
 def snapshot_files(task: SnapshotTask, plan: Plan, context: TaskContext) -> TaskResult:
     """Reports all bad files in one error."""
     task = replace(task, files=tuple(task.files))
-    return _SnapshotBuilder(task, plan, context).build_snapshots() if task.files else TaskResult()
+    builder_type = _KeyCheckBuilder if plan.sources[task.source_index].is_key_check else _SnapshotBuilder
+    return builder_type(task, plan, context).build_snapshots() if task.files else TaskResult()
 
 
 class _SnapshotBuilder:
@@ -51,6 +53,7 @@ class _SnapshotBuilder:
         self._context = context
         self._defects: dict[str, str] = {}
         self._checked_versions: dict[str, ObjectVersion] = {}
+        self._unreadable_paths: set[str] = set()
         self._duration_fields: list[DurationField] = []
         self._expected_footer_bytes = thresholds.FOOTER_READ_BYTES
 
@@ -64,7 +67,7 @@ class _SnapshotBuilder:
         new_paths = [path for path in versions if path not in entries]
         new_entries = run_parallel(lambda path: self._read_file(path, versions[path]), new_paths, str)
         entries |= {entry.path: entry for entry in new_entries if entry}
-        if self._source.is_fully_pruned and self._source.stored_key_names:
+        if self._source.is_fully_pruned:
             self._defects.clear()  # A file that is missing or has no footer yet stores no value to compare.
         self._check_contents([entry for path, entry in entries.items() if path not in checked_paths])
         snapshots = tuple(self._describe_file(file, entries.get(file.path)) for file in self._task.files)
@@ -72,7 +75,7 @@ class _SnapshotBuilder:
         if defects := {path: text for path, text in sorted(self._defects.items()) if path not in self._task.defects}:
             raise BadFileError(defects)
         # A catalog stores no findings, so the next job must check these files again.
-        omitted_paths = {*self._task.defects, *(field.path for field in self._duration_fields)}
+        omitted_paths = {*self._task.defects, *self._unreadable_paths, *(field.path for field in self._duration_fields)}
         kept_entries = [entry for path, entry in entries.items() if self._plan.uses_state and path not in omitted_paths]
         block = encode_block(kept_entries, bool(new_paths)) if kept_entries else None
         durations = (field for field in self._duration_fields if field.path not in self._task.defects)
@@ -152,7 +155,12 @@ class _SnapshotBuilder:
             for entry in entries:
                 session.object_files.pin_version(entry.path, entry.version)
                 with self._collect_defects(entry.path):
-                    if entry.schema_hash:
+                    if self._source.is_key_check:
+                        try:
+                            checker.check_stored_keys(entry.path, entry.schema_hash)
+                        finally:
+                            session.raise_stream_error()
+                    elif entry.schema_hash:
                         checker.check_parquet_file(entry.path, entry.schema_hash)
                     else:
                         checker.check_text_file(entry.path, entry.version)
@@ -186,6 +194,39 @@ class _SnapshotBuilder:
                 yield
         except BadFileError as error:
             self._defects.update(error.defects)
+
+
+class _KeyCheckBuilder(_SnapshotBuilder):
+    """The only defect of an excluded file is a stored key. It may be missing, private, damaged or still growing."""
+
+    def _read_versions(self) -> dict[str, ObjectVersion]:
+        paths = [file.path for file in self._task.files]
+        with suppress(InputFileError):
+            return self._read_batch(paths)
+        versions: dict[str, ObjectVersion] = {}
+        for path in paths:
+            with suppress(InputFileError):
+                versions |= self._read_batch([path])
+        return versions
+
+    def _read_batch(self, paths: list[str], reader: Credentials | None = None) -> dict[str, ObjectVersion]:
+        with translate_input_errors(paths[0], self._context):
+            metadata = read_metadata(paths, self._source.max_directory_entry_count, reader=reader, skips_missing=True)
+        return {path: item.version for path, item in metadata.items()}
+
+    @contextmanager
+    def _collect_defects(self, path: str) -> Iterator[None]:
+        try:
+            with translate_input_errors(path, self._context):
+                yield
+        except InputFileError as error:
+            if not isinstance(error.__cause__, StoredKeyError):
+                self._unreadable_paths.add(path)
+                return
+            self._defects[path] = "it stores other values than those of its hive keys, and you may not read it."
+            with suppress(InputFileError):
+                self._read_batch([path], self._plan.key_check_reader)
+                self._defects[path] = str(error.__cause__)
 
 
 def _confirm_defects(task: SnapshotTask, found_defects: dict[str, str], plan: Plan, context: TaskContext) -> None:

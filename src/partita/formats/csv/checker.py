@@ -10,9 +10,18 @@ from msgspec.structs import replace
 
 from partita.duckdb_adapter.reader_sql import format_type_struct
 from partita.duckdb_adapter.type_members import get_children
-from partita.formats.csv.dialect import Dialect, format_dialect_options, parse_dialect_options
+from partita.formats.csv.dialect import DELIMITER_CANDIDATES, Dialect, format_dialect_options, parse_dialect_options
 from partita.formats.csv.headers import is_evident_header, may_be_numbered_header
-from partita.formats.csv.layout import Head, check_delimiter, check_header_line, find_layout, find_table
+from partita.formats.csv.layout import (
+    Head,
+    check_delimiter,
+    check_header_line,
+    drop_single_fields,
+    find_layout,
+    find_table,
+    list_field_names,
+    match_names,
+)
 from partita.formats.csv.options import StatedOptions
 from partita.formats.csv.pieces import PieceFileSystem, format_piece_call
 from partita.formats.csv.quoting import check_quoting, may_have_other_quoting
@@ -57,15 +66,15 @@ class CsvChecker(DriftChecker):
         dialect = replace(self._dialect, compression="uncompressed") if decompressed_path else self._dialect
         reader = CsvReader(readable_path, dialect)
         self._check_head(reader.head)
-        self._check_unplanned_keys(path, readable_path, reader.head, dialect)
         checks_quoting = self._checks_quoting and may_have_other_quoting(readable_path, dialect)
         if checks_quoting:
             check_quoting(reader, dialect)
-        if not (differences := [*self._differences, *self._date_differences]) and not self._list_used_keys(path):
+        if not (differences := [*self._differences, *self._date_differences]):
             if not checks_quoting:
                 deque(reader.read_pieces(), 0)
+            self._check_key_fields(path, readable_path, reader.head, dialect)
             return True
-        call = self._format_text_call(readable_path, dialect)
+        call = self._format_text_call(readable_path, dialect, self._text_columns)
         aggregates = [f"any_value({item.lost_value_sql})[:{EXAMPLE_LENGTH}]" for item in differences]
         try:
             (values,) = self._connection.execute(
@@ -74,7 +83,7 @@ class CsvChecker(DriftChecker):
         except duckdb.Error:
             deque(CsvReader(readable_path, dialect).read_pieces(), 0)  # DuckDB has wrapped the error of the reader.
             raise
-        self._check_hive_keys(path, call)
+        self._check_key_fields(path, readable_path, reader.head, dialect)
         for item, value in zip(differences, values, strict=False):
             if value is not None and item in self._date_differences:
                 raise DateFormatError(
@@ -88,15 +97,35 @@ class CsvChecker(DriftChecker):
     def check_client_file(self, path: str) -> None:
         self.check_file(path)
 
-    def _check_unplanned_keys(self, path: str, readable_path: str, head: Head, dialect: Dialect) -> None:
-        """Compares the used hive keys that this file stores, and that the schema lacks."""
-        keys = set(map(fold_case, self._list_used_keys(path)))
-        if names := [name for name in find_layout(head, dialect).unknown_names if fold_case(name) in keys]:
-            dialect = replace(dialect, header_names=(*dialect.header_names, *names))
-            self._check_hive_keys(path, self._format_text_call(readable_path, dialect, names))
+    def check_stored_keys(self, path: str) -> bool:
+        dialect = self._dialect
+        head = CsvReader(path, dialect).head
+        self._check_key_fields(path, path, head, dialect)
+        if self._checks_delimiter and head.records and not drop_single_fields(head.records):
+            # Files of one column show no delimiter, and one that also stores the key has two columns.
+            for delimiter in (item for item in DELIMITER_CANDIDATES if item.encode() in head.records[0].text):
+                dialect = replace(dialect, delim=delimiter)
+                self._check_key_fields(path, path, CsvReader(path, dialect).head, dialect)
+        return False
 
-    def _format_text_call(self, path: str, dialect: Dialect, extra_names: Sequence[str] = ()) -> str:
-        columns = [*self._text_columns, *(Column(name, "VARCHAR") for name in extra_names)]
+    def _check_key_fields(self, path: str, readable_path: str, head: Head, dialect: Dialect) -> None:
+        """Compares the used hive keys that this file stores, whether or not its other fields fit the schema."""
+        keys, columns = set(map(fold_case, self._list_used_keys(path))), self._text_columns
+        if not keys or not (table := find_table(head, dialect)):
+            return
+        if dialect.header and dialect.match_by != "position":
+            names = list_field_names(head, table[0], dialect)
+            column_names = dict(zip(match_names(dialect.header_names, names), self._pinned.names, strict=True))
+            key_names: dict[str, str] = {}
+            for index, name in enumerate(names):
+                if (key := fold_case(column_names.get(index, name))) in keys:
+                    key_names.setdefault(key, name)
+            dialect = replace(dialect, header_names=tuple(key_names.values()), match_by="name")
+            columns = [Column(key, "VARCHAR") for key in key_names]
+        if any(fold_case(column.name) in keys for column in columns):
+            self._check_hive_keys(path, self._format_text_call(readable_path, dialect, columns))
+
+    def _format_text_call(self, path: str, dialect: Dialect, columns: Sequence[Column]) -> str:
         options = self._pinned.select_texts("nullstr", "allow_quoted_nulls") | format_dialect_options(dialect)
         options |= {"columns": format_type_struct(columns), "hive_partitioning": "false"}
         return format_piece_call(options, [path])

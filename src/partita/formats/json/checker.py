@@ -66,10 +66,7 @@ class JsonChecker(DriftChecker):
         if self._source.has_detected_types:
             own_names = self._check_records(readable_path, overrides)
             keys = [key for key in self._list_used_keys(path) if own_names is None or fold_case(key) in own_names]
-            if keys and self._has_records:
-                columns = {"columns": format_type_struct(Column(key, "VARCHAR") for key in keys)}
-                options = overrides | columns | {"case_insensitive_keys": "true"}
-                self._check_hive_keys(path, self._format_pinned_call(readable_path, options))
+            self._check_members(path, readable_path, overrides, keys)
         else:
             self._check_hive_keys(path, self._format_pinned_call(readable_path, overrides))
         return False
@@ -77,6 +74,23 @@ class JsonChecker(DriftChecker):
     def check_client_file(self, path: str) -> None:
         if verify_text_file(path, evaluate_option(self._connection, self._options, "compression", "VARCHAR")):
             self.check_file(path)
+
+    def check_stored_keys(self, path: str) -> bool:
+        readable_path = format_gzip_url(path, self._options.get("compression"))
+        overrides = get_codec_options(path, self._options)
+        if self._source.has_detected_types:
+            self._check_members(path, readable_path, overrides, self._list_used_keys(path))
+        else:
+            self._check_hive_keys(path, self._format_pinned_call(readable_path, overrides))
+        return False
+
+    def _check_members(self, path: str, readable_path: str, overrides: dict[str, str], keys: Collection[str]) -> None:
+        """Compares the hive keys in keys with the members of those names."""
+        if keys and self._has_records:
+            columns = {"columns": format_type_struct(Column(key, "VARCHAR") for key in keys)}
+            options = overrides | columns | {"case_insensitive_keys": "true"}
+            fields = dict.fromkeys(keys, duckdb.sqltypes.VARCHAR)
+            self._check_hive_keys(path, self._format_pinned_call(readable_path, options), fields)
 
     def _format_pinned_call(self, path: str, overrides: Mapping[str, str]) -> str:
         return format_function_call("json", format_path_list([path]), {**self._pinned_options, **overrides})

@@ -36,6 +36,9 @@ class ParquetChecker(DriftChecker):
         if used_names or self._list_used_keys(path):
             self.check_file(path)
 
+    def check_stored_keys(self, path: str) -> bool:
+        return not self._check_hive_keys(path, self._format_own_call(path, {}))
+
     def _check_calendar(self, path: str, call: str, fields: Mapping[str, DuckDBPyType]) -> bool:
         """Returns whether the file has used dates in Spark's legacy calendar."""
 

@@ -8,6 +8,7 @@ from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression, build_infix, find_attributes, split_conjuncts
 from partita.ir.operators import Filter, Operator, Scan, transform_bottom_up, walk_operators
 from partita.ir.sharing import calls_python, list_shared_ids
+from partita.model.identifiers import fold_case
 from partita.model.plan import POSITION_COLUMN, InputFile, Source
 from partita.sources.partitions import list_partition_columns, select_partitions
 
@@ -53,15 +54,28 @@ def _prune_scans(group: Sequence[_FilteredScan], context: PlanContext) -> dict[S
         context.sampled_selectivities.update({item: 1.0 for item in predicates if item in first_predicates})
     if len(files) == len(listing) and source.is_fully_pruned <= first_scan.source.is_fully_pruned:
         return {}
-    if source.stored_key_names:
-        _, candidates, _ = _select_files(group, names.difference(source.stored_key_names), context)
-        context.excluded_paths |= {file.path for file in candidates} - {file.path for file in files}
+    _record_excluding_keys(group, names, files, context)
     context.notes.append(
         f"The partition filter keeps {len(files):,} of the {len(listing):,} files of {source.description}"
     )
     context.sources.append(source)
     context.listings.append(files)
     return {scan: replace(scan, source_index=len(context.sources) - 1, source=source) for scan, _ in group}
+
+
+def _record_excluding_keys(
+    group: Sequence[_FilteredScan], key_names: Set[str], kept_files: Sequence[InputFile], context: PlanContext
+) -> None:
+    """The keys that the schema stores do not matter for a file that the other keys exclude by themselves."""
+    source, listing = group[0][0].source, context.listings[group[0][0].source_index]
+    unstored_names = key_names - set(source.stored_key_names)
+    candidates = _select_files(group, unstored_names, context)[1] if source.stored_key_names else kept_files
+    filter_names = {item.name for _, predicates in group for term in predicates for item in find_attributes(term)}
+    kept_paths, candidate_paths = {file.path for file in kept_files}, {file.path for file in candidates}
+    all_keys, unstored_keys = (frozenset(map(fold_case, names)) for names in (key_names, unstored_names & filter_names))
+    for path in {file.path for file in listing} - kept_paths:
+        keys = all_keys if path in candidate_paths else unstored_keys
+        context.excluding_keys[path] = keys | earlier if (earlier := context.excluding_keys.get(path)) else keys
 
 
 def _select_files(

@@ -59,7 +59,7 @@ def compute_catalog_key(plan: Plan, source_index: int) -> CatalogKey:
     source = plan.sources[source_index]
     columns = (source.columns, source.column_expressions, source.generated_column_names)
     stated_options = source.call.options if source.call else None  # A stated option is exempt from some checks.
-    reader = (source.format, source.options, stated_options, columns, bool(source.table_path))
+    reader = (source.format, source.options, stated_options, columns, bool(source.table_path), source.is_key_check)
     checks = (source.has_detected_types, source.field_usage, plan.setup_statements, plan.engine_version, __version__)
     size_class = source.file_count.bit_length() // 2  # A sample or a partition must not replace the whole.
     patterns = source.call.patterns if source.call else source.table_path
