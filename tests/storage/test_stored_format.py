@@ -14,7 +14,9 @@ from msgspec.structs import replace
 
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request, submit_request
+from partita.client.verification import verify_path
 from partita.model.errors import UsageError
+from partita.model.job import FORMAT_VERSION
 from partita.model.status import JobStatus
 from partita.storage.cluster import read_latest_epoch
 from partita.storage.commit_directory import read_commit_directory
@@ -26,7 +28,14 @@ from partita.storage.records import encode_record
 from partita.storage.reports import read_status
 from partita.storage.submission import list_job_ids
 from partita.storage.verification import verify_output
-from tests.storage.write_fixture import ARCHIVE_NAME, FIXTURES_DIRECTORY, LATEST_ROWS, SCENARIOS, connect_session
+from tests.storage.write_fixture import (
+    ARCHIVE_NAME,
+    FIXTURES_DIRECTORY,
+    LATEST_ROWS,
+    OUTPUTS,
+    SCENARIOS,
+    connect_session,
+)
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
 from tests.support.jobs import commit_intent, commit_job, create_job, read_values
@@ -82,6 +91,10 @@ def assert_output_is_exact(path, expected_rows=EXPECTED_ROWS):
     assert duckdb.read_parquet(f"{path}/*.parquet").order("key").fetchall() == expected_rows
 
 
+def test_current_format_version_has_a_fixture():
+    assert VERSION_NAMES[-1] == f"version{FORMAT_VERSION}"
+
+
 def test_output(fixture_directory, cluster):
     assert_output_is_exact(fixture_directory / "output")
     manifest = read_output_manifest(cluster.storage, str(fixture_directory / "output"))
@@ -98,9 +111,13 @@ def test_finished_job(cluster, state):
     assert read_latest_epoch(cluster.storage).epoch == 1
 
 
-def test_failed_job_cannot_be_resumed(cluster, tmp_path):
+def test_failed_job_resumes_only_under_its_result_version(cluster, tmp_path):
     store = find_job(cluster, "failed")
     spec, history = store.read_spec(), store.read_history()
+    if not spec.is_from_earlier_release:
+        continue_job(cluster, "resume", store)
+        assert_output_is_exact(tmp_path / "output")
+        return
     assert EARLIER_RELEASE_MESSAGE in continue_job(cluster, "resume", store, exit_code=2).stderr
     request = JobRequest(spec.script, spec.settings, spec.job_id)
     with pytest.raises(UsageError, match=EARLIER_RELEASE_MESSAGE):
@@ -176,11 +193,15 @@ def read_output_files(name):
 
 
 @pytest.mark.parametrize("name", [name for name in SCENARIOS if SCENARIOS[name].state == "running"])
-def test_running_job_is_listed_and_fails_without_changing_its_output(scenario_cluster, name):
+def test_running_job_is_listed_and_continues_only_under_its_result_version(scenario_cluster, name):
     store, files = find_job(scenario_cluster, "running"), read_output_files(name)
     assert store.job_id in run_command("status", "--storage", "storage").stdout
-    assert EARLIER_RELEASE_MESSAGE in continue_job(scenario_cluster, "wait", store, exit_code=1).stderr
-    assert read_output_files(name) == files
+    if store.read_spec().is_from_earlier_release:
+        assert EARLIER_RELEASE_MESSAGE in continue_job(scenario_cluster, "wait", store, exit_code=1).stderr
+        assert read_output_files(name) == files
+    else:
+        continue_job(scenario_cluster, "wait", store)
+        assert read_scenario_rows(name) == compute_scenario_rows(name)
 
 
 @pytest.mark.parametrize("name", [name for name in SCENARIOS if SCENARIOS[name].state == "publishing"])
@@ -202,8 +223,9 @@ def test_table_is_refreshed_and_an_older_job_cannot_replace_it(scenario_cluster,
     scenario_cluster.start_worker()
     assert refresh_table(scenario_cluster).version == 2
     assert refresh_table(scenario_cluster).reused_row_count == 296
-    result = run_command("resume", store.job_id, "--storage", "storage", "--force", exit_code=2)
-    assert EARLIER_RELEASE_MESSAGE in result.stderr
+    is_earlier = store.read_spec().is_from_earlier_release
+    exit_code, message = (2, EARLIER_RELEASE_MESSAGE) if is_earlier else (1, "another writer committed it first")
+    assert message in run_command("resume", store.job_id, "--storage", "storage", "--force", exit_code=exit_code).stderr
     assert read_scenario_rows(name) == compute_scenario_rows(name)
     assert "day1" in run_command("status", "--all", "--storage", "storage").stdout
 
@@ -217,3 +239,20 @@ def test_local_run_of_version_1_publishes_from_a_path_beyond_path_max(tmp_path):
     storage.write_file(f"{path}/file", b"staged")
     storage.rename(path, "output")
     assert (tmp_path / "output/file").read_bytes() == b"staged"
+
+
+@pytest.mark.parametrize("name", ["outputs"])
+@pytest.mark.parametrize("scenario_cluster", VERSION_NAMES[4:], indirect=True)
+def test_every_kind_of_output_is_listed_verified_read_and_replaced(scenario_cluster):
+    scenario_cluster.start_driver()
+    scenario_cluster.start_worker()
+    with connect_session(scenario_cluster) as session:
+        for name, output in OUTPUTS.items():
+            assert session.get_job(name).get_status().state == "committed"
+            assert not verify_path(name, None).problems
+            keys = session.sql(f"SELECT key FROM {output.reader.format(output=name)} ORDER BY key").to_arrow()
+            assert keys["key"].to_pylist() == list(range(output.key_count))
+        for name in ("json_zstd", "several", "cached_function"):
+            session.submit(OUTPUTS[name].script, {"output": name}, overwrite=True, force=True).wait()
+            assert not verify_path(name, None).problems
+    run_command("gc", "--retention", "0", "--force", "--storage", "storage")

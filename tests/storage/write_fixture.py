@@ -1,7 +1,8 @@
 """Writes the stored-format fixture of FORMAT_VERSION with real clusters.
 
 At its top, one script has run twice: the first job committed, and the second failed with all its work saved. Each
-of SCENARIOS has its own storage directory, with a job that a crash of the driver left unfinished.
+of SCENARIOS has its own storage directory, with a job that a crash of the driver left unfinished. Another one has
+written OUTPUTS, and retains their state.
 """
 
 import contextlib
@@ -58,9 +59,47 @@ SCENARIOS = {
 """The input has three days. The table has two versions, the second with deletion vectors, of the first two days."""
 
 
+class Output(NamedTuple):
+    """The script writes the keys below key_count to {output}. The reader returns them."""
+
+    script: str
+    reader: str = "read_parquet('{output}/**/*.parquet')"
+    options: dict = {}
+    key_count: int = 296
+
+
+def _build_copy(options="FORMAT parquet", query=LATEST_ROWS, target="{output}"):
+    return f"COPY ({query}) TO '{target}' ({options});"
+
+
+_KEYS = (
+    "WITH RECURSIVE t(key) AS (SELECT key FROM 'input/*.parquet' UNION SELECT key + 1 FROM t WHERE key < 297) FROM t"
+)
+OUTPUTS = {
+    "json": Output(_build_copy("FORMAT json"), "read_json('{output}/*.jsonl')"),
+    "json_zstd": Output(_build_copy("FORMAT json, COMPRESSION zstd"), "read_json('{output}/*.jsonl.zst')"),
+    "csv": Output(_build_copy("FORMAT csv, DELIMITER ';'"), "read_csv('{output}/*.csv')"),
+    "csv_gzip": Output(_build_copy("FORMAT csv, COMPRESSION gzip, PARTITION_BY (day)"), "'{output}/*/*.csv.gz'"),
+    "empty": Output(_build_copy("FORMAT parquet, PARTITION_BY (day)", f"{LATEST_ROWS} AND key < 0"), key_count=0),
+    "shards": Output(_build_copy(), options={"shards": 2}),
+    "several": Output(
+        _build_copy(target="{output}/a") + _build_copy("FORMAT csv", target="{output}/b"),
+        "(FROM '{output}/a/*.parquet' SEMI JOIN '{output}/b/*.csv' USING (key))",
+    ),
+    "script_table": Output(f"CREATE TABLE latest AS {LATEST_ROWS}; COPY latest TO '{{output}}' (FORMAT parquet)"),
+    "recursion": Output(_build_copy(query=_KEYS), key_count=298),
+    "cached_function": Output(_build_copy(query=f"SELECT key, measure(text) AS size FROM ({LATEST_ROWS})")),
+    "appended_table": Output(_build_copy(), "delta_scan('{output}')", _APPEND),
+}
+"""Each name is also the id of its job. Format version 5 is the first whose fixture has them."""
+
+
 def connect_session(cluster):
     session = partita.connect(cluster.storage.directory, late_materialization="on")
     session.create_function("shout", eval("lambda text: text.upper()", {}), ["VARCHAR"], "VARCHAR")  # No file name.
+    session.create_function(
+        "measure", eval("lambda text: len(text)", {}), ["VARCHAR"], "BIGINT", version="1", cache=True
+    )
     return session
 
 
@@ -108,11 +147,21 @@ def _write_scenario(directory, scenario):
                 cluster.wait_for_cleanup(JobStore(cluster.storage, f"day{day}"))
         cluster.drivers[0].kill()
         crash_point = "decision_after_link" if scenario.state == "publishing" else "decision_before_link"
-        job = JobStore(cluster.storage, session.submit(scenario.script, **scenario.options).job_id)
+        job = JobStore(cluster.storage, session.submit(scenario.script, job_id="unfinished", **scenario.options).job_id)
         cluster.start_driver(crash_point=crash_point).wait_for_crash_point()
         if scenario.state == "failed":
             job.commit_latest_decision(Failure("the job made no progress"))
         assert job.read_history().state == scenario.state
+
+
+def _write_outputs(directory):
+    directory.mkdir()
+    with _create_cluster(directory) as cluster, contextlib.chdir(directory), connect_session(cluster) as session:
+        for day in range(3):
+            _write_day(directory, day)
+        for name, output in OUTPUTS.items():
+            session.submit(output.script, {"output": name}, job_id=name, **output.options).wait()
+            cluster.wait_for_cleanup(JobStore(cluster.storage, name))
 
 
 def main():
@@ -131,9 +180,11 @@ def main():
         tarfile.open(fixture_directory / ARCHIVE_NAME, "w:gz") as archive,
     ):
         for name, scenario in SCENARIOS.items():
-            _write_scenario(path := Path(directory, name), scenario)
+            _write_scenario(Path(directory, name), scenario)
+        _write_outputs(Path(directory, "outputs"))
+        for path in sorted(Path(directory).iterdir()):
             archive.add(
-                path, name, filter=lambda item: None if any(map(Path(item.name).match, ignored_names)) else item
+                path, path.name, filter=lambda item: None if any(map(Path(item.name).match, ignored_names)) else item
             )
 
 
