@@ -129,3 +129,8 @@ writer's rule must now explain the whole file. A file that is byte for byte such
 
 A blank line in a table of one column is a NULL, because DuckDB writes a NULL so. Bytes that are valid under the pinned dialect are read as such, even
 if a faulty writer meant one value: `2,"the 5"`, `3,a` and `4,end"` are three rows.
+
+## A first line of words
+
+`spam,en` above `scam,de` and `name,city` above `bob,paris` differ only in the meaning of their words, so any rule that keeps the first
+and spares the second is a dictionary, which is a guess. The submission now quotes such a line in a warning and names `header`. The known issue stays.

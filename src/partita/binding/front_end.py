@@ -90,6 +90,7 @@ class BoundScript:
     pins_clock: bool
     """Binding the same script again could give other constants."""
     variable_files: tuple[InputFile, ...]
+    warnings: tuple[str, ...]
 
 
 def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
@@ -135,7 +136,8 @@ class _ScriptBinder:
         names = {fold_case(name) for query in (*self._table_queries, *self._queries) for name in query.column_names}
         for source, listing in zip(sources, self._sources.listings, strict=True):
             check_time_columns(source, self._binder)
-            _check_column_names(self._binder.connection, source, listing, _list_script_texts(script), names)
+            texts = _list_script_texts(script)
+            self._sources.warnings += _check_column_names(self._binder.connection, source, listing, texts, names)
         settings = [statement.name for statement in statements if statement.kind == "setting"]
         return BoundScript(
             tuple(self._queries),
@@ -146,6 +148,7 @@ class _ScriptBinder:
             tuple(name for name in settings if not is_semantic_setting(name)),
             _is_unrepeatable(script),
             tuple(self._sources.variable_files),
+            tuple(dict.fromkeys(self._sources.warnings)),
         )
 
     def _run_statement(self, statement: SetupStatement) -> None:
@@ -271,11 +274,13 @@ def _check_column_names(
     listing: Sequence[InputFile],
     texts: Sequence[str],
     output_names: Collection[str],
-) -> None:
-    if listing and source.is_text:
-        names = {name for text in texts for name in list_column_references(text)}
-        paths = (file.path for file in listing)
-        get_format(source.format).check_column_names(connection, source, paths, names, output_names)
+) -> list[str]:
+    """Returns warnings."""
+    if not (listing and source.is_text):
+        return []
+    names = {name for text in texts for name in list_column_references(text)}
+    paths = (file.path for file in listing)
+    return get_format(source.format).check_column_names(connection, source, paths, names, output_names)
 
 
 def _bind_query(
@@ -398,6 +403,7 @@ class _SourceTables:
         self.sources: list[Source] = []
         self.listings: list[tuple[InputFile, ...]] = []
         self.variable_files: list[InputFile] = []
+        self.warnings: list[str] = []
         self._path_function_files: list[InputFile] = []
 
     def record_paths(self, call: ReaderCall) -> Sequence[str] | None:
@@ -425,7 +431,7 @@ class _SourceTables:
         for index, source in enumerate(sources):
             if (name := f"{SOURCE_TABLE_PREFIX}{index}") in names:
                 check_refused_fields(source)
-                _check_column_names(self._binder.connection, source, self.listings[index], [query], ())
+                self.warnings += _check_column_names(self._binder.connection, source, self.listings[index], [query], ())
                 paths = [file.path for file in self.listings[index]]
                 is_excluded = partial(is_excluded_file, self._binder, query, name, source, paths)
                 check_variable_input(self._binder.connection, source, paths, is_excluded)

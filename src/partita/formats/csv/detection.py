@@ -39,7 +39,6 @@ from partita.formats.csv.options import StatedOptions
 from partita.formats.csv.quoting import detect_quoting
 from partita.formats.csv.reader import CsvReader
 from partita.formats.csv.sniffer import sniff_sample
-from partita.model.errors import PlanningError
 
 _SAMPLE_RECORD_COUNT = 2048
 _COMPARED_FILE_COUNT = 10
@@ -96,12 +95,12 @@ def extend_union(path: str, stated: StatedOptions, dialect: Dialect) -> Dialect:
     return replace(dialect, header_names=(*dialect.header_names, *(n for i, n in enumerate(names) if i not in indexes)))
 
 
-def check_unnamed_header(paths: Iterable[str], dialect: Dialect) -> None:
-    """For text columns of which the script names none. Raises PlanningError unless the files prove their header.
+def find_unproven_header(paths: Iterable[str], dialect: Dialect) -> tuple[str, str] | None:
+    """For text columns of which the script names none. Returns the path and description of a header that has no proof.
 
     Two files prove it if they share no row, because versions of one list also start with the same line.
     """
-    message, first_rows = "", None
+    header, first_rows = None, None
     for path in islice(paths, _COMPARED_FILE_COUNT):
         try:
             head = CsvReader(path, dialect).head
@@ -109,14 +108,11 @@ def check_unnamed_header(paths: Iterable[str], dialect: Dialect) -> None:
         except (OSError, ValueError):  # The file is empty, or the snapshot reports it.
             continue
         if names_values(fields, rows) or (first_rows is not None and first_rows.isdisjoint(map(tuple, rows))):
-            return
+            return None
         if first_rows is None:
-            message = f"input file {path} is unusable: {head.describe_record(table[0])} may be a row or a header"
+            header = path, head.describe_record(table[0])
             first_rows = set(map(tuple, rows))
-    if message:
-        raise PlanningError(
-            f"{message}, and the script names no such column. Pass header = false or header = true, or name the column."
-        )
+    return header
 
 
 def _choose_delimiter(heads: dict[str, Head], stated: StatedOptions, dialect: Dialect) -> str:

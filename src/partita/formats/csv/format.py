@@ -6,13 +6,14 @@ import duckdb
 from msgspec.structs import replace
 
 from partita.formats.csv.checker import CsvChecker
-from partita.formats.csv.detection import check_unnamed_header
+from partita.formats.csv.detection import find_unproven_header
 from partita.formats.csv.dialect import parse_dialect_options
 from partita.formats.csv.options import StatedOptions
 from partita.formats.csv.pieces import PieceFileSystem, format_piece_call, format_version_option
 from partita.formats.csv.resolution import resolve_csv_schema
 from partita.formats.schema import ResolvedSchema
 from partita.formats.text_format import TextFormat
+from partita.model.errors import PlanningError
 from partita.model.identifiers import fold_case
 from partita.model.plan import Source
 from partita.model.task import FileSplit
@@ -40,18 +41,25 @@ class CsvFormat(TextFormat):
         paths: Iterable[str],
         script_names: Collection[str],
         output_names: Collection[str],
-    ) -> None:
-        """A table of several text columns is in doubt only if the script reads one by position or under an alias."""
+    ) -> list[str]:
+        """A table of several text columns is refused only if the script reads one by position or under an alias."""
         dialect = parse_dialect_options(source.options)
         columns = source.columns[: len(dialect.header_names)]
         names = {fold_case(column.name) for column in columns}
         is_text = all(column.type == "VARCHAR" for column in columns)
         if not (source.call and dialect.header and is_text and names.isdisjoint(script_names)):
-            return
+            return []
         stated = StatedOptions(connection, source.call.options)
         is_renamed = any(source.field_usage.includes((name,)) for name in names) and names.isdisjoint(output_names)
-        if stated.header is None and not stated.names and (len(names) == 1 or is_renamed or "column0" in script_names):
-            check_unnamed_header(paths, dialect)
+        if stated.header is not None or stated.names or not (header := find_unproven_header(paths, dialect)):
+            return []
+        path, line = header
+        if len(names) == 1 or is_renamed or "column0" in script_names:
+            raise PlanningError(
+                f"input file {path} is unusable: {line} may be a row or a header, and the script names no such "
+                "column. Pass header = false or header = true, or name the column."
+            )
+        return [f"{line} of {path!r} is read as the header. Pass header = false if it is a row, or else header = true."]
 
     def select_duckdb_options(self, source: Source) -> Mapping[str, str]:
         return {name: text for name, text in source.options.items() if name not in _INTERNAL_OPTIONS}
