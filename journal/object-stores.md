@@ -26,6 +26,8 @@ The merge and the tail cache were not measured separately.
 Wrong guesses:
 
 - obstore resumes the truncated body of an object, but not of a listing. The fault proxy found it, and the client now repeats listings.
+  It repeated all pages, so a fault in every third response never let four pages through. A directory without subdirectories now falls back to single pages.
+- A denied `_manifest.json` was meant to be ignored beside a literal path, but had already become an outage, with exit code 5.
 - `EIO` means a lost file to `read_unless_lost`, so an outage is `EREMOTEIO`.
 - DuckDB reports an exception of a Python file system as a general error with a traceback. Unless that is recognized, the planner takes an outage for a bad file.
 - deltalake holds the GIL during a query, so it hangs on a proxy in its own process.
@@ -42,6 +44,19 @@ The POSIX commit withdraws its staged entry before it reports a failure. A PUT c
 need the permission whose absence caused the failure. So the drivers agree first, in the storage directory, whether any of them may send the PUT.
 After that a denied driver stalls. All runs of a submission share the commit id, so the manifest is created exclusively: a copy of the storage
 directory cannot put its manifest beside the original's entry.
+
+### A table that is replaced during the PUT
+
+The entry arrives in the new table and names deleted files, or leaves a gap in its log. Either made the table unreadable.
+
+| Option | Result |
+|---|---|
+| Commit by a conditional copy of an entry staged inside the table, which the deletion would remove | MinIO 2025-01-20 ignored `If-None-Match` on a copy, and overwrote the target. |
+| Delete the entry | Chosen only after a gap. Otherwise another writer can add the next version first, and the deletion leaves a gap below its commit. |
+| Replace the entry with an empty commit, by `If-Match` | Chosen. The test pauses this PUT while deltalake appends. |
+| Commit by a multipart upload, which another driver can abort | Not built. It is the only request that can be withdrawn. |
+
+The table is unreadable between the two PUTs. A request that arrives after its job has ended has no driver to retract it, and stays a known issue.
 
 The job deletes no data object. A late attempt can upload after any cleanup, so vacuum has to do it anyway.
 

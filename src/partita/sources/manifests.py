@@ -11,9 +11,9 @@ from statistics import median_low
 import duckdb
 
 from partita.formats.hive import parse_partitions
-from partita.model.errors import CorruptRecordError, FormatVersionError, PlanningError
+from partita.model.errors import CorruptRecordError, FormatVersionError, PlanningError, StorageUnavailableError
 from partita.model.file_names import TEXT_EXTENSIONS
-from partita.model.job import ManifestFile
+from partita.model.job import ManifestFile, OutputManifest
 from partita.model.paths import make_absolute_path
 from partita.model.plan import Bucketing, Column, KeyRange
 from partita.sources.listing import Expansion, infer_format, match_glob
@@ -22,6 +22,10 @@ from partita.storage.output_manifest import read_output_manifest
 from partita.storage.trees import open_tree
 
 _HIVE_SUFFIX = re.compile(r"([^/=]+=[^/]*/)*[^/]*\Z")
+
+
+class _DeniedManifestError(PlanningError):
+    pass
 
 
 @dataclass(frozen=True)
@@ -46,7 +50,7 @@ def find_committed_files(expansion: Expansion, file_format: str) -> dict[str, Co
     committed_files = {}
     output_directories = set()
     for directory in sorted(directories):  # The manifest of a member follows that of its group.
-        manifest = read_output_manifest(open_tree(directory), make_absolute_path(directory))
+        manifest = _read_manifest(directory)
         if manifest is None or (
             file_format != "parquet" and not any(file.path.endswith(TEXT_EXTENSIONS) for file in manifest.files)
         ):
@@ -79,10 +83,19 @@ def select_committed_paths(paths: Sequence[str]) -> set[str]:
     roots = {_HIVE_SUFFIX.sub("", path) for path in paths if _may_be_output_file(path)}
     committed_paths: set[str] = set()
     for root in roots:
-        with suppress(PermissionError, CorruptRecordError, FormatVersionError):
-            manifest = read_output_manifest(open_tree(root), make_absolute_path(root))
+        with suppress(_DeniedManifestError, CorruptRecordError, FormatVersionError):
+            manifest = _read_manifest(root)
             committed_paths.update(root + file.path for file in (manifest.files if manifest else ()))
     return committed_paths.intersection(paths)
+
+
+def _read_manifest(directory: str) -> OutputManifest | None:
+    try:
+        return read_output_manifest(open_tree(directory), make_absolute_path(directory))
+    except StorageUnavailableError as error:
+        if isinstance(cause := error.__cause__, PermissionError):
+            raise _DeniedManifestError(f"cannot read {directory}{OUTPUT_MANIFEST_NAME}: {cause.strerror}") from cause
+        raise
 
 
 def _may_be_output_file(path: str) -> bool:

@@ -10,14 +10,19 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 
 import partita
+from partita.files.parallel import run_parallel
+from partita.files.s3 import client
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import DEDUPLICATION_SCRIPT, Workspace, finish_command, run_command, start_command
 from tests.support.object_store import (
     CLEAN_SCRIPT_PATH,
+    CLIENT_ENVIRONMENT,
     STORAGE_OPTIONS,
     assert_no_credentials,
+    connect_to_server,
     delete_object,
     generate_crawl,
+    get_key,
     put_object,
     upload_directory,
 )
@@ -176,6 +181,28 @@ def test_outage_during_planning_is_no_bad_file(workspace, url, proxy):
     result = finish_command(start_command(*get_arguments(workspace, url, "--max-bad-files", 3)))
     assert result.exit_code not in (0, 3)
     assert f"{url}/pages/0.parquet: Remote I/O error: the object store is unavailable (503" in result.stderr
+    assert f") at {CLIENT_ENVIRONMENT['AWS_ENDPOINT_URL']}" in result.stderr
+
+
+def test_denied_manifest_is_no_outage(workspace, url, proxy):
+    """Without the permission to list, S3 also denies an absent key."""
+    proxy.add_fault("GET .*/_manifest.json", 403, float("inf"))
+    query = f"SELECT 'present' FROM '{url}/pages/0.parquet' LIMIT 1"
+    assert "present" in run_command("sql", query, "--slots=1", cwd=workspace.directory).stdout
+    put_object(f"{url}/pages/_manifest.json", b"{}")
+    result = run_command(*get_arguments(workspace, url), exit_code=3)
+    assert f"cannot read {url}/pages/_manifest.json: access is denied" in result.stderr
+
+
+def test_listing_ends_although_every_second_page_is_truncated(url, proxy):
+    names, server = [f"{index:04}" for index in range(1100)], connect_to_server()
+    run_parallel(lambda name: server.put(f"{get_key(url)}/{name}", b"x" * (name != "0007")), names)
+    proxy.add_fault("list-type", "truncate", float("inf"), 2)
+    objects, directory_names = client.list_children(url)
+    assert (list(objects), directory_names) == (names, [])
+    put_object(f"{url}/directory/0", b"x")
+    with pytest.raises(OSError, match="IncompleteBody"):
+        client.list_children(url)
 
 
 def test_forked_process_is_refused_instead_of_hanging(workspace, url):

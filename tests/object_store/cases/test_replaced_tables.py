@@ -4,10 +4,17 @@ import pytest
 from deltalake import DeltaTable
 
 from partita.model.job import UnknownOutcome
-from tests.object_store.cases.test_commit import ENTRY_PUT, append_other_rows, release_request, submit_append
+from tests.object_store.cases.test_commit import (
+    ENTRY_PUT,
+    append_other_rows,
+    pause_entry_put,
+    release_request,
+    submit_append,
+)
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command, write_pages
 from tests.support.delta import assert_table_equals
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.object_store import STORAGE_OPTIONS, delete_object, list_objects
 
 
@@ -57,22 +64,55 @@ def test_entry_that_arrives_after_log_cleanup_is_removed(query, url, proxy, tmp_
     assert_table_equals(url, " UNION ALL ".join([other_rows] * 3))
 
 
-def replace_table_during_commit(query, url, proxy, directory):
-    """Returns the job's history and the query of the new table's rows."""
-    append_other_rows(query, url)
-    with Cluster(directory) as cluster:
+def replace_table(query, url, version_count):
+    """Returns the query of the rows of each version of the new table."""
+    for name in list_objects(url):
+        delete_object(f"{url}/{name}")
+    return [append_other_rows(f"{query} WHERE is_new", url) for _ in range(version_count)]
+
+
+@pytest.mark.parametrize(("old_count", "new_count"), [(1, 1), (3, 1), (1, 0)], ids=["adjacent", "gap", "removed"])
+def test_entry_in_a_replaced_table_is_retracted(query, url, proxy, tmp_path, old_count, new_count):
+    for _ in range(old_count):
+        append_other_rows(query, url)
+    with Cluster(tmp_path) as cluster:
         job, fault = pause_append(cluster, query, url, proxy)
-        for name in list_objects(url):
-            delete_object(f"{url}/{name}")
-        other_rows = append_other_rows(f"{query} WHERE is_new", url)
+        queries = replace_table(query, url, new_count)
         release_request(fault)
-        return cluster.wait_for_job(job), other_rows
+        assert isinstance(cluster.wait_for_job(job).decisions[-1], UnknownOutcome)
+    if queries:
+        assert_table_equals(url, queries[0])
+        arguments = ("--output-format=delta", "--append", "--job-id=later", "--slots=1")
+        (tmp_path / "later.sql").write_text(f"COPY ({query}) TO '{url}' (FORMAT parquet)")
+        run_command("run", "later.sql", *arguments, cwd=tmp_path)
+        run_command("verify", url)
+        assert_table_equals(url, f"{queries[0]} UNION ALL {query}")
+    else:
+        assert not [name for name in list_objects(url) if name.endswith("01.json")]
 
 
-def test_entry_in_a_replaced_table_is_no_commit(query, url, proxy, tmp_path):
-    assert isinstance(replace_table_during_commit(query, url, proxy, tmp_path)[0].decisions[-1], UnknownOutcome)
+def test_retraction_keeps_the_version_of_a_later_writer(query, url, proxy, tmp_path):
+    append_other_rows(query, url)
+    with Cluster(tmp_path) as cluster:
+        job, fault = pause_append(cluster, query, url, proxy)
+        queries = replace_table(query, url, 1)
+        retraction = proxy.add_fault(ENTRY_PUT, "pause")
+        release_request(fault)
+        wait_until(retraction.reached.is_set, "the driver retracts the entry")
+        queries.append(append_other_rows(query, url))
+        release_request(retraction)
+        assert isinstance(cluster.wait_for_job(job).decisions[-1], UnknownOutcome)
+    assert_table_equals(url, " UNION ALL ".join(queries))
 
 
-@pytest.mark.xfail(strict=True, reason="A PUT cannot depend on another object, such as the previous entry.")
-def test_replaced_table_stays_readable(query, url, proxy, tmp_path):
-    assert_table_equals(url, replace_table_during_commit(query, url, proxy, tmp_path)[1])
+@mark_known_issue("a PUT can neither depend on another object nor be withdrawn")
+def test_entry_that_outlives_its_job_spares_a_replaced_table(query, url, proxy, tmp_path):
+    append_other_rows(query, url)
+    with Cluster(tmp_path) as cluster:
+        job, fault = pause_entry_put(cluster, query, url, proxy)
+        replace_table(query, url, 1)
+        cluster.start_driver()
+        assert isinstance(cluster.wait_for_job(job).decisions[-1], UnknownOutcome)
+    release_request(fault)
+    with expect_known_issue():
+        assert DeltaTable(url, storage_options=STORAGE_OPTIONS).version() == 0

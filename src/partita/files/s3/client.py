@@ -134,9 +134,33 @@ def read_latest(url: str, offset: int = 0, max_bytes: int | None = None) -> byte
             return b""
 
 
-@_repeat_after_truncation
 def list_children(directory_url: str) -> tuple[dict[str, ObjectInfo], list[str]]:
     """Returns the objects by name, and the names of the common prefixes."""
+    try:
+        return _list_with_delimiter(directory_url)
+    except _TruncatedResponseError:
+        if (objects := _list_flat_directory(directory_url)) is None:
+            raise
+        return objects, []
+
+
+def _list_flat_directory(directory_url: str) -> dict[str, ObjectInfo] | None:
+    """Repeats only a truncated page, which needs a listing without a delimiter. Returns None at a subdirectory."""
+    objects, previous_name = dict[str, ObjectInfo](), ""
+    while page := {n: info for n, info in list_descendants(directory_url, previous_name).items() if n > previous_name}:
+        if any("/" in name for name in page):
+            return None
+        try:  # obstore drops the final slash of a directory's marker.
+            empties = {n: read_info(f"{directory_url.rstrip('/')}/{n}") for n in page if not page[n].version.size_bytes}
+        except FileNotFoundError:
+            return None
+        objects |= page | empties
+        previous_name = max(page)
+    return objects
+
+
+@_repeat_after_truncation
+def _list_with_delimiter(directory_url: str) -> tuple[dict[str, ObjectInfo], list[str]]:
     with _send_request(directory_url) as (client, key):
         result, prefix = client.list_with_delimiter(key), f"{key}/".lstrip("/")
     request_totals.add_requests((len(result["objects"]) + len(result["common_prefixes"])) // _PAGE_LENGTH)
@@ -164,6 +188,12 @@ def write_object(url: str, content: bytes | Iterator[bytes], *, is_exclusive: bo
             client.put(key, content, mode="create" if is_exclusive else "overwrite", use_multipart=False)
         else:
             client.put(key, _count_parts(content), chunk_size=PART_BYTES, max_concurrency=_CONCURRENT_PART_COUNT)
+
+
+def replace_object(url: str, version: ObjectVersion, content: bytes) -> None:
+    """Does nothing if the object no longer has version."""
+    with suppress(VersionMismatchError, FileNotFoundError), _send_request(url) as (client, key):
+        client.put(key, content, mode={"e_tag": f'"{version.token}"'}, use_multipart=False)
 
 
 def _count_parts(parts: Iterator[bytes]) -> Iterator[bytes]:
@@ -211,8 +241,9 @@ def _translate_error(url: str, error: Exception) -> Exception:
         return VersionMismatchError(url, REPLACEMENT_TEXT)
     if isinstance(error, AlreadyExistsError):
         return FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
+    endpoint = get_endpoint() or "Amazon S3"  # _check_variables has refused one with credentials.
     error_type = _TruncatedResponseError if "kind: Body" in message else OSError
-    reason = f"{os.strerror(errno.EREMOTEIO)}: the object store is unavailable ({cause})"
+    reason = f"{os.strerror(errno.EREMOTEIO)}: the object store is unavailable ({cause}) at {endpoint}"
     return error_type(errno.EREMOTEIO, reason, url)
 
 

@@ -10,6 +10,7 @@ import time
 from collections.abc import Mapping
 from contextlib import suppress
 
+import msgspec
 import xxhash
 
 from partita.files.s3 import client
@@ -116,7 +117,8 @@ class ObjectTablePublisher(VersionPublisher):
                 is_sent = self._send_entry(table, staged_files or self._read_checked_files(table, is_started=True))
             is_committed = self._read_commit_status(table)
         if is_committed is None:
-            if is_sent:  # As after 409, the answer to a conflict with a request that has not ended.
+            if not self._retract_orphaned_entry(table) and is_sent:
+                # As after 409, the answer to a conflict with a request that has not ended.
                 raise OSError(errno.EAGAIN, "the log entry is absent after its PUT", table.directory)
             return self._build_unknown_outcome()
         if not is_committed:
@@ -170,6 +172,25 @@ class ObjectTablePublisher(VersionPublisher):
         if has_entry and not is_checkpointed:  # A late PUT took a name that log cleanup had freed.
             table.remove_file(self._entry_path)
         return is_checkpointed
+
+    def _retract_orphaned_entry(self, table: ObjectTree) -> bool:
+        """Undo a PUT that arrived after the table was removed or replaced. Return False if there is no such entry."""
+        url = table.resolve_path(self._entry_path)
+        try:
+            version = client.read_info(url).version
+        except FileNotFoundError:
+            return False
+        if not self._version or not self._has_own_entry(table) or self._has_previous_entry(table, ""):
+            return False
+        listing = log.list_log(table, "")
+        if max(listing.checkpoints, default=-1) >= self._version:  # Log cleanup may have removed the previous entry.
+            return False
+        if self._version - 1 in listing.versions:  # Another writer may add a version, so a deletion could leave a gap.
+            commit_info = {"timestamp": int(time.time() * 1000), "operation": "RETRACT", "operationParameters": {}}
+            client.replace_object(url, version, msgspec.json.encode({"commitInfo": commit_info}) + b"\n")
+        elif max(listing.versions, default=-1) == self._version:
+            table.remove_file(self._entry_path)
+        return True
 
 
 def _find_lost_names(directory_url: str, sizes: Mapping[str, int]) -> list[str]:
