@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
 import secrets
 import sys
 import time
@@ -11,6 +12,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -34,7 +36,7 @@ from partita.driver.activity import ActivityPublisher
 from partita.driver.call_queue import CallQueue
 from partita.driver.computations import ComputationQueue
 from partita.driver.effects import run_storage_command
-from partita.driver.job_crashes import find_job_id, record_crash
+from partita.driver.job_crashes import count_crashes, find_job_id, mark_recovery, record_exception
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.subprocesses import SubprocessPool
 from partita.model.assignment import Attempt, AttemptFailure
@@ -49,10 +51,14 @@ from partita.scheduler.commands import (
     ContinueWork,
     DeleteFiles,
     DisconnectWorker,
+    FailJob,
     FinalizeJob,
     LinkSavedFiles,
+    LoadJob,
     NotifyJobFinished,
     PrefetchInput,
+    PublishOutput,
+    ReadHistory,
     RecallAssignments,
     RequestPrefix,
     StartAttempt,
@@ -84,6 +90,11 @@ _KEEPALIVE_SECONDS = 2.0
 """A worker whose messages wait for their turn gets a HeartbeatReply after this long, and at most twice as long."""
 _CRASH_SECONDS = 5.0
 """The longest that storage may delay the exit after an unexpected error."""
+_TAKEOVER_SECONDS = 60.0
+"""A job that a new driver finds within this time may have crashed its predecessor."""
+_RECOVERY_POLL_SECONDS = 0.05
+_MAX_RECOVERY_WAIT_SECONDS = 60.0
+_MIN_ISOLATED_CRASH_COUNT = 2
 _MAX_LOGS_PER_JOB = 200
 _MAX_UNSENT_BYTES = 128 << 20
 _SEND_WAIT_SECONDS = 0.005
@@ -130,6 +141,11 @@ class ActiveDriver:
         self._has_failed_storage_call = False
         self._failure_counts: Counter[str] = Counter()
         self._storage_calls: set[asyncio.Future[Event | None]] = set()
+        self._takeover_ends_at = time.monotonic() + _TAKEOVER_SECONDS if epoch.epoch > 1 else 0.0
+        self._recovered_job_ids: set[str] = set()
+        self._isolated_job_ids: set[str] = set()
+        self._recoveries: set[asyncio.Task[None]] = set()
+        self._recovery_lock = asyncio.Lock()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         """Done once the scheduler must get no more events, because it raised or because the epoch is over."""
 
@@ -155,7 +171,8 @@ class ActiveDriver:
             )
         except Exception as error:
             if job_id := find_job_id(error):
-                await asyncio.wait([run_in_thread(record_crash, self.storage, job_id, error)], timeout=_CRASH_SECONDS)
+                recording = run_in_thread(record_exception, self.storage, job_id, error)
+                await asyncio.wait([recording, *self._recoveries], timeout=_CRASH_SECONDS)
             raise
 
     async def publish_activity(self) -> None:
@@ -173,6 +190,7 @@ class ActiveDriver:
         self._queue_event(JobChanged(job_id))
 
     def synchronize(self, request: SyncRequest) -> None:
+        self._takeover_ends_at = math.inf  # The jobs of another scheduler can come to this one at any time.
         self.handle_event(ClusterChanged(request.slot_count, request.job_sizes))
         for job_id in request.changed_job_ids:
             self.notify_job(job_id)
@@ -299,16 +317,58 @@ class ActiveDriver:
             case Compute():
                 created_at = self.scheduler.get_creation_time(command.job_id)
                 self._computations[command.is_long].add_computation(command, created_at)
+            case LoadJob() | PublishOutput() | FinalizeJob() if (
+                time.monotonic() < self._takeover_ends_at and command.job_id not in self._recovered_job_ids
+            ):
+                self._recovered_job_ids.add(command.job_id)
+                self._recoveries.add(recovery := asyncio.create_task(self._recover_job(command)))
+                recovery.add_done_callback(self._recoveries.remove)
+                self._track_storage_call(recovery)
             case StorageCommand():
-                is_long = isinstance(command, CommitJob | DeleteFiles | FinalizeJob | LinkSavedFiles)
-                if is_long and self._is_cluster_large():
-                    self._start_call(self._subprocesses.run_command, command)
-                else:
-                    self._start_call(run_storage_command, self.storage, command)
+                self._start_storage_command(command)
 
-    def _start_call(self, function: Callable[..., Event | None], *arguments: object) -> None:
-        call = start_daemon_call(function, *arguments, starter=self._thread_starter)
+    async def _recover_job(self, command: StorageCommand) -> None:
+        """Starts a job's first command, and marks the job until the work that follows from its records is done."""
+        store = JobStore(self.storage, command.job_id, command.submission_id)
+        crashes = await run_in_thread(count_crashes, store)
+        if crashes.has_failed_job:
+            self.notify_job(command.job_id)
+            return
+        if crashes.crash_count >= _MIN_ISOLATED_CRASH_COUNT:
+            self._isolated_job_ids.add(command.job_id)
+        with contextlib.ExitStack() as stack:
+            if crashes.crash_count:  # Such jobs recover one at a time, so that the next crash counts for only one.
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_MAX_RECOVERY_WAIT_SECONDS):
+                        await self._recovery_lock.acquire()
+                    stack.callback(self._recovery_lock.release)
+            if self._outcome.done():
+                return
+            await run_in_thread(mark_recovery, store, True)
+            self._start_storage_command(command)
+            while not self._outcome.done() and self.scheduler.is_job_busy(command.job_id):
+                await asyncio.sleep(_RECOVERY_POLL_SECONDS)
+            await run_in_thread(mark_recovery, store, False)
+
+    def _start_storage_command(self, command: StorageCommand) -> None:
+        is_long = isinstance(command, CommitJob | DeleteFiles | FinalizeJob | LinkSavedFiles)
+        is_isolated = isinstance(command, PublishOutput | FinalizeJob) and command.job_id in self._isolated_job_ids
+        uses_subprocess = is_isolated or (is_long and self._is_cluster_large())
+        call = start_daemon_call(self._run_storage_command, command, uses_subprocess, starter=self._thread_starter)
         self._track_storage_call(asyncio.wrap_future(call))
+
+    def _run_storage_command(self, command: StorageCommand, uses_subprocess: bool) -> Event:
+        """If no failure of the job could end the command's exceptions, it is repeated, and only its job stalls."""
+        try:
+            if uses_subprocess:
+                return self._subprocesses.run_command(command)
+            return run_storage_command(self.storage, command)
+        except Exception as error:
+            if not isinstance(command, ReadHistory | PublishOutput | FailJob | FinalizeJob):
+                raise
+            _logger.exception("storage command failed", extra={"job_id": command.job_id})
+            message = f"{type(command).__name__} has raised {type(error).__name__}: {error}. This is a bug in Partita"
+            return StorageCommandFailed(command, message, "unavailable")
 
     def _is_cluster_large(self) -> bool:
         return self.scheduler.count_slots() >= _MIN_SUBPROCESS_SLOT_COUNT
@@ -331,13 +391,13 @@ class ActiveDriver:
         else:
             self.handle_event(WorkContinued())
 
-    def _track_storage_call(self, call: asyncio.Future[Event | None]) -> None:
+    def _track_storage_call(self, call: asyncio.Future[Any]) -> None:
         self._storage_calls.add(call)
         call.add_done_callback(lambda _: self._storage_results.add_call(partial(self._finish_storage_call, call)))
 
     def _finish_storage_call(self, call: asyncio.Future[Event | None]) -> None:
         self._storage_calls.remove(call)
-        if self._outcome.done():
+        if self._outcome.done() or call.cancelled():
             return
         if error := call.exception():
             self._outcome.set_exception(error)

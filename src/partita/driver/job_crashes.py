@@ -1,8 +1,14 @@
-"""Fails a job that keeps crashing its scheduler, which would otherwise block that scheduler's other jobs for ever."""
+"""Keeps a job that crashes its scheduler from blocking that scheduler's other jobs for ever (journal/job-crashes.md).
 
+A scheduler leaves a marker in the job directory, and its successor counts it. An exception names its job. A signal does
+not, so a marker exists for as long as a job's recovery runs, which repeats whatever work has crashed the predecessor.
+"""
+
+import itertools
 import time
 import traceback
 from contextlib import suppress
+from typing import NamedTuple
 
 from partita.model.errors import PartitaError
 from partita.model.job import Failure
@@ -13,8 +19,19 @@ from partita.storage.committer import fail_job
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
 
-_MAX_CRASH_COUNT = 3
-"""Since the job's latest decision. A new scheduler rebuilds its state, which cures an error that depends on timing."""
+_MAX_EXCEPTION_COUNT = 3
+"""A new scheduler rebuilds its state, which cures an error that depends on timing."""
+_MAX_CRASH_COUNT = 6
+"""For signals, which can also come from another job or from outside."""
+_MAX_MESSAGE_LENGTH = 800
+_EXCEPTION_NAME = "crash-exception"
+_RECOVERY_NAME = "crash-recovery"
+
+
+class CrashSummary(NamedTuple):
+    crash_count: int = 0
+    """Since the job's latest decision or task record."""
+    has_failed_job: bool = False
 
 
 def find_job_id(error: BaseException) -> str | None:
@@ -28,18 +45,41 @@ def find_job_id(error: BaseException) -> str | None:
     return None
 
 
-def record_crash(storage: Storage, job_id: str, error: BaseException) -> None:
-    """The count is on storage, because the process exits."""
+def record_exception(storage: Storage, job_id: str, error: BaseException) -> None:
+    message = f"{type(error).__name__}: {error}"[:_MAX_MESSAGE_LENGTH].encode(errors="replace")
     with suppress(PartitaError, OSError):
-        store = JobStore(storage, job_id)
-        if (history := store.read_history()).state != "running":
-            return
-        for index in range(1, _MAX_CRASH_COUNT):
-            if not is_present(storage, path := f"{store.job_directory}/crash-{len(history.decisions)}-{index}"):
-                storage.create_empty_file(path)
-                return
-        message = (
-            f"the job has crashed its scheduler {_MAX_CRASH_COUNT} times, last with {type(error).__name__}: {error}. "
-            "This is a bug in Partita. The driver's log has the traceback."
-        )
-        fail_job(store, history, Failure(message, time.time()))
+        storage.create_inline_record(f"{JobStore(storage, job_id).job_directory}/{_EXCEPTION_NAME}", message)
+
+
+def mark_recovery(store: JobStore, is_running: bool) -> None:
+    with suppress(PartitaError, OSError):
+        change_marker = store.storage.create_empty_file if is_running else store.storage.remove_file
+        change_marker(f"{store.job_directory}/{_RECOVERY_NAME}")
+
+
+def count_crashes(store: JobStore) -> CrashSummary:
+    """Replaces the predecessor's markers by a record, and fails a running job that has reached a limit."""
+    with suppress(PartitaError, OSError):
+        storage, directory = store.storage, store.job_directory
+        markers = [name for name in (_EXCEPTION_NAME, _RECOVERY_NAME) if is_present(storage, f"{directory}/{name}")]
+        paths = (f"{directory}/crash-{number}" for number in itertools.count(1))
+        records = list(map(storage.read_record, itertools.takewhile(lambda path: is_present(storage, path), paths)))
+        if not (markers or records):
+            return CrashSummary()
+        history = store.read_history()
+        progress = b"%d-%d" % (len(history.decisions), store.count_saved_tasks())
+        crash_count = records.count(progress) + bool(markers)
+        max_count, cause = _MAX_CRASH_COUNT, "by a signal. Check the driver's memory limit and its kernel log."
+        if _EXCEPTION_NAME in markers:
+            error = storage.read_record(f"{directory}/{_EXCEPTION_NAME}").decode(errors="replace")
+            max_count = _MAX_EXCEPTION_COUNT
+            cause = f"with {error}. This is a bug in Partita. The driver's log has the traceback."
+        if must_fail := crash_count >= max_count and history.state == "running":
+            message = f"the job has crashed its scheduler {crash_count} times without progress, last {cause}"
+            fail_job(store, history, Failure(message, time.time()))
+        elif markers:
+            storage.create_inline_record(f"{directory}/crash-{len(records) + 1}", progress)
+        for name in markers:
+            storage.remove_file(f"{directory}/{name}")
+        return CrashSummary(crash_count, must_fail)
+    return CrashSummary()

@@ -59,6 +59,10 @@ class Job:
         return self.run is None and not self._requests
 
     @property
+    def is_busy(self) -> bool:
+        return self._requests.is_busy or self.has_remaining_work
+
+    @property
     def has_remaining_work(self) -> bool:
         """advance has reached its limit."""
         run = self.run

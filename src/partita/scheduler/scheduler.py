@@ -103,6 +103,10 @@ class Scheduler:
     def has_job(self, job_id: str) -> bool:
         return self._find_job(job_id) is not None
 
+    def is_job_busy(self, job_id: str) -> bool:
+        """False while the job waits only for workers, or for the retry of a storage command."""
+        return job_id in self._jobs and self._jobs[job_id].is_busy
+
     def has_released_worker(self, worker_id: str) -> bool:
         """Whether the worker may have moved to another scheduler, so that this one no longer expects its messages."""
         worker = self._pool.workers.get(worker_id)

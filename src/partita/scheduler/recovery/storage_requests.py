@@ -50,6 +50,10 @@ class StorageRequests:
     def __bool__(self) -> bool:
         return bool(self._requests or self._callbacks)
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._callbacks) or any(request.retry_at is None for request in self._requests.values())
+
     def issue(self, command: StorageCommand, now: float) -> None:
         command = replace(command, submission_id=self.submission_id)
         self._requests[id(command)] = _Request(command, now)
