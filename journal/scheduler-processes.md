@@ -99,7 +99,7 @@ A standby noticed its timeout only at its next poll. Sleeping until the timeout 
 ## Found on the way
 
 - A job whose work always raised restarted its scheduler for ever (19 times in 40 s), and blocked that scheduler's other jobs. The exiting process now counts
-  the crash in the job's directory, and fails the job at the third. A count in the driver would not cover scheduler 0. A kill by a signal names no job, and is not counted.
+  the crash in the job's directory, and fails the job at the third. A count in the driver would not cover scheduler 0. [The count now covers signals too](job-crashes.md).
 - After a takeover, the tasks of a recursion's later iterations appear only once the earlier ones are verified. Nothing adopted their running attempts
   then, so each started a second time. Six runs with groups forced, and a takeover after every attempt or every third, found no other cause.
 - The simulator's leases, with 2,800 schedules, found one crash that had nothing to do with them: a prefetch from mostly empty row groups.
@@ -121,10 +121,11 @@ process, and each other one in a process that starts with its first job. The rul
 
 Each worker is *leased* to one scheduler. Four times a second the driver divides the slots by the jobs' weights, up to what each scheduler has
 tasks for, and moves the most idle workers. A moved worker returns its queues, connects to its new scheduler, and still reports its running attempts to the earlier one.
+If the lease returns there meanwhile, it keeps that connection.
 With fewer workers than schedulers, they take turns.
 
 | Event | Action |
 |---|---|
 | A process dies, stays paused for 3 s, or is silent for a minute | A new one loads its jobs and adopts their attempts. After three failed starts, scheduler 0 takes them. |
-| An exception in one job's work ends any scheduler for the third time | It fails that job first, so that the next one can run the others. |
+| One job's work keeps ending a scheduler | The next one [fails or stalls that job](job-crashes.md#rules), and runs the others. |
 | The driver dies or is replaced | The processes exit. The next driver finds each job's scheduler index in its job directory, and workers remember theirs. |

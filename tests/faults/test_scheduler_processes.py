@@ -128,6 +128,23 @@ def test_moved_worker_reports_its_attempt_to_the_earlier_scheduler(
     assert len(cluster.get_status().workers) == 1
 
 
+def test_lease_returns_without_the_loss_of_a_running_attempt(cluster: Cluster, job: FaultJob, tmp_path: Path) -> None:
+    (tmp_path / "other").mkdir()
+    start_cluster(cluster, (0, 1), crash_point="task_before_link:stop:1")
+    store = cluster.submit_script(job.script, SETTINGS)
+    executor_id = cluster.workers[0].wait_for_crash_point()
+    other_store = cluster.submit_script(FaultJob(tmp_path / "other", 1).script, SETTINGS)
+    assert cluster.wait_for_job(other_store).state == "committed"
+    wait_until(
+        lambda: not cluster.workers[0].read_log("moving to another scheduler")[-1]["scheduler_index"],
+        "the lease returns",
+    )
+    os.kill(executor_id, signal.SIGCONT)
+    report = cluster.wait_for_report(store)
+    assert (report.state, report.lost_attempt_count) == ("committed", 0)
+    job.assert_exact_output()
+
+
 def test_job_of_a_further_scheduler_has_a_status_and_can_be_cancelled(cluster: Cluster, job: FaultJob) -> None:
     start_cluster(cluster, crash_point="task_before_link:stop:1")
     store = cluster.submit_script(job.script, SETTINGS)

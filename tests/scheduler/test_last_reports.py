@@ -1,11 +1,13 @@
-"""A worker that leaves a scheduler stays registered until its last reports are read back."""
+"""A worker whose lease has moved still reports its attempts to the earlier scheduler."""
 
-from partita.model.assignment import Attempt
+from partita.model.assignment import Attempt, QueueState
 from partita.model.job import TaskSplit
 from partita.scheduler import events
 from partita.scheduler.commands import ConfirmRecord
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.scheduler import Scheduler
+from tests.scheduler import plans
+from tests.scheduler.fake_cluster import FakeCluster
 
 
 def test_new_scheduler_awaits_the_confirmation_before_it_knows_the_cluster_size():
@@ -18,3 +20,14 @@ def test_new_scheduler_awaits_the_confirmation_before_it_knows_the_cluster_size(
     assert scheduler.is_confirming_last_reports("worker")
     scheduler.handle(events.RecordRead(confirmation, record), 0)
     assert not scheduler.is_confirming_last_reports("worker")
+
+
+def test_draining_worker_gets_attempts_only_once_its_lease_returns_and_only_for_its_free_slots(tmp_path):
+    cluster = FakeCluster(tmp_path)
+    cluster.submit_job(plans.build_scan_plan())
+    ended, running = (Attempt("other", "task", 0, f"e1-{index}", 1, "submission") for index in range(2))
+    cluster.send_event(events.WorkerJoined("worker", "host", 3, 1 << 30, (ended,), is_draining=True))
+    assert not cluster.running
+    cluster.send_event(events.LeaseReturned("worker", (running,), QueueState((), (running.attempt_id,))))
+    cluster.run_to_set("stage0")
+    assert len(cluster.running) == 2

@@ -272,6 +272,15 @@ def test_last_wave_of_a_long_stage_commits_no_prefix(tmp_path):
     assert not cluster.list_commands(RequestPrefix)
 
 
+@pytest.mark.parametrize(("task_count", "takeover_seconds"), [(11, 140), (9, 31)])
+def test_last_wave_commits_no_prefix_after_a_takeover(tmp_path, task_count, takeover_seconds):
+    """At 31 s, no task has committed yet."""
+    submit_tasks_of_32_seconds(cluster := SlowCluster(tmp_path, 2), task_count)
+    takeover_at = cluster.now + takeover_seconds
+    cluster.run_job(inject_fault=lambda: cluster.now == takeover_at and cluster.restart_driver())
+    assert not cluster.list_commands(RequestPrefix)
+
+
 def test_slow_worker_costs_little_more_than_its_slot(tmp_path):
     submit_tasks_of_32_seconds(cluster := SlowCluster(tmp_path, 8), 16)
     cluster.slowdowns["worker0"] = 10

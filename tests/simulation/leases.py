@@ -111,6 +111,8 @@ class LeasingDriver(Driver):
     def _synchronize(self, node: Driver, event: events.ClusterChanged, moves: dict[str, int]) -> None:
         node.handle_event(event)
         for worker_id, index in moves.items():
+            if node.scheduler is None or node.scheduler.has_released_worker(worker_id):
+                continue
             node.handle_event(events.WorkerDraining(worker_id))
             if connection := node.connections.get(worker_id):
                 connection.send_command(MoveOrder(index))
@@ -146,11 +148,13 @@ class LeasedWorker(Worker):
         self._return_assignments(self._queue.list_attempt_ids())
         self._earlier_connections[self._lease.scheduler_index], self.connection = self.connection, None
         self._lease.move_to(index, [attempt for attempt, _ in self.attempts.values()])
-        if connection := self._earlier_connections.pop(index, None):
-            self._world.counters["move to an earlier scheduler"] += 1
-            connection.close()
         self._unsent_reports += self._earlier_reports.pop(index, ())
-        if (node := self._find_driver()) and self._world.kernel.now >= self.partitioned_until:
+        if (connection := self._earlier_connections.pop(index, None)) and connection.is_open:
+            self._world.counters["move to an earlier scheduler"] += 1
+            self.connection, attempts = connection, tuple(attempt for attempt, _ in self.attempts.values())
+            if not self.is_draining:
+                connection.send_event(events.LeaseReturned(self.worker_id, attempts, self._queue.get_state()))
+        elif (node := self._find_driver()) and self._world.kernel.now >= self.partitioned_until:
             self._join_driver(node)
 
     def _join_driver(self, driver: Driver) -> None:
@@ -178,8 +182,9 @@ class LeasedWorker(Worker):
         self._world.counters["rejoined earlier scheduler"] += 1
         connection = node.connections[self.worker_id] = Connection(self._world, node, self)
         attempts = self._lease.select_attempts(index, [attempt for attempt, _ in self.attempts.values()])
-        node.handle_event(events.WorkerJoined(self.worker_id, "host", self._slot_count, 64 * ROW_BYTES, attempts))
-        for event in (events.WorkerDraining(self.worker_id), *self._earlier_reports.pop(index, ())):
+        sizes = self._slot_count, 64 * ROW_BYTES
+        node.handle_event(events.WorkerJoined(self.worker_id, "host", *sizes, attempts, is_draining=True))
+        for event in self._earlier_reports.pop(index, ()):
             connection.send_event(event)
         return connection
 

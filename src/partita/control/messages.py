@@ -33,6 +33,8 @@ class WorkerHello(Record, frozen=True, tag=True):
     task_memory_bytes: _PositiveInteger
     running_attempts: tuple[Attempt, ...] = ()
     queue: QueueState | None = None
+    is_draining: bool = False
+    """An assignment that precedes a DrainNotice could find the connection already closed for sending."""
 
 
 class SchedulerHello(Record, frozen=True, tag=True):
@@ -89,13 +91,20 @@ class DrainNotice(Record, frozen=True, tag=True):
     pass
 
 
+class LeaseNotice(Record, frozen=True, tag=True):
+    """The lease has returned to a scheduler at which the worker was still draining."""
+
+    running_attempts: tuple[Attempt, ...]
+    queue: QueueState
+
+
 class EnvironmentNotice(Record, frozen=True, tag=True):
     """Replaces the previous one of the connection. Before the first, the worker gets no task with requirements."""
 
     environment: Environment
 
 
-WorkerMessage = Heartbeat | AttemptReport | AssignmentsReturned | DrainNotice | EnvironmentNotice
+WorkerMessage = Heartbeat | AttemptReport | AssignmentsReturned | DrainNotice | LeaseNotice | EnvironmentNotice
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):

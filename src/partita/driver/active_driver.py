@@ -198,8 +198,9 @@ class ActiveDriver:
             self._storage_results.add_call(partial(self._move_worker, worker_id, index))
 
     def _move_worker(self, worker_id: str, scheduler_index: int) -> None:
-        self.handle_event(WorkerDraining(worker_id))
-        self._send_order(worker_id, MoveOrder(scheduler_index))
+        if not self.scheduler.has_released_worker(worker_id):  # A second MoveOrder could cross a LeaseNotice.
+            self.handle_event(WorkerDraining(worker_id))
+            self._send_order(worker_id, MoveOrder(scheduler_index))
 
     async def wait_for_storage_commands(self) -> None:
         while self._storage_calls:
@@ -237,11 +238,8 @@ class ActiveDriver:
         self._remove_worker(worker_id)
         self._worker_channels[worker_id] = channel
         _logger.info("worker joined", extra={"worker_id": worker_id, "slot_count": hello.slot_count})
-        self.handle_event(
-            WorkerJoined(
-                worker_id, hello.host, hello.slot_count, hello.task_memory_bytes, hello.running_attempts, hello.queue
-            )
-        )
+        state = hello.running_attempts, hello.queue, hello.is_draining
+        self.handle_event(WorkerJoined(worker_id, hello.host, hello.slot_count, hello.task_memory_bytes, *state))
         try:
             yield
         finally:

@@ -108,6 +108,8 @@ class SchedulerServer:
                 self._driver.handle_event(events.AssignmentsReturned(worker_id, attempt_ids))
             case messages.EnvironmentNotice(environment):
                 self._driver.handle_event(events.EnvironmentChanged(worker_id, environment))
+            case messages.LeaseNotice(attempts, queue):
+                self._driver.handle_event(events.LeaseReturned(worker_id, attempts, queue))
             case messages.DrainNotice():
                 self._driver.handle_event(events.WorkerDraining(worker_id))
 

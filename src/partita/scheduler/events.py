@@ -53,6 +53,15 @@ class WorkerJoined(Event, frozen=True):
     running_attempts: tuple[Attempt, ...] = ()
     queue: QueueState | None = None
     """None if the worker accepts no assignment ahead of time."""
+    is_draining: bool = False
+
+
+class LeaseReturned(Event, frozen=True):
+    """A worker that drained after a move accepts attempts again. It may now also run those of other schedulers."""
+
+    worker_id: str
+    running_attempts: tuple[Attempt, ...]
+    queue: QueueState
 
 
 class EnvironmentChanged(Event, frozen=True):

@@ -110,7 +110,7 @@ class JobRun:
             statistics.slot_wait_seconds += self._context.now - ready_at
         statistics.running_task_count += not task.attempts
         if statistics.started_at is None:
-            statistics.started_at = self._context.now
+            statistics.started_at = min((self._context.now, *self.saved_set_times.get(task.task_set.name, ())))
         if not running.is_counted:
             running.is_counted = True
             statistics.attempt_count += 1
@@ -215,6 +215,9 @@ class JobRun:
             statistics.timings.append((size_bytes, seconds))
             statistics.worker_timings.append((size_bytes, record.result.metrics.wall_seconds or seconds))
             record_rewrite_outcome(task, winner, now)
+        elif isinstance(record, TaskManifest) and (started_at := task.task_set.statistics.started_at):
+            # The set's age decides which attempts commit a prefix, and an adopted attempt is older than this driver.
+            task.task_set.statistics.started_at = min(started_at, now - (record.finished_at - record.started_at))
         for running in task.attempts:
             self.detach_attempt(running, "committed" if running is winner else "superseded")
             if running is not winner and running is not reporter:

@@ -1,10 +1,10 @@
 """The scheduler: a deterministic state machine that turns events into commands. It uses no file, socket or clock."""
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 from msgspec.structs import replace
 
-from partita.model.assignment import Attempt, AttemptFailure
+from partita.model.assignment import Attempt, AttemptFailure, QueueState
 from partita.model.job import TaskManifest, TaskRecord
 from partita.model.status import AttemptStatus, JobState, JobStatus, WorkerStatus
 from partita.scheduler import events
@@ -178,6 +178,8 @@ class Scheduler:
                 self._context.cluster_slot_count, self._context.cluster_job_sizes = event.slot_count, event.job_sizes
             case events.WorkerJoined():
                 self._handle_worker_joined(event)
+            case events.LeaseReturned() if (worker := self._pool.workers.get(event.worker_id)) is not None:
+                self._handle_returned_lease(worker, event)
             case events.EnvironmentChanged() if (worker := self._pool.workers.get(event.worker_id)) is not None:
                 self._pool.set_environment(worker, event.environment)
             case events.WorkerDraining() if (worker := self._pool.workers.get(event.worker_id)) is not None:
@@ -334,20 +336,35 @@ class Scheduler:
         worker = Worker(
             event.worker_id, event.host, event.slot_count, event.task_memory_bytes, now, event.queue is not None
         )
+        worker.is_draining = event.is_draining
         self._pool.add_worker(worker)
-        for attempt in event.running_attempts:
+        self._adopt_attempts(worker, event.running_attempts, event.queue)
+
+    def _handle_returned_lease(self, worker: Worker, event: events.LeaseReturned) -> None:
+        """Only the holder of the lease learns of the starts and ends of other schedulers' attempts."""
+        attempts = {attempt.attempt_id: attempt for attempt in event.running_attempts}
+        ended_ids = [key for key, item in worker.attempts.items() if not (key in attempts or item.task or item.is_reported)]
+        for attempt_id in ended_ids:
+            self._end_attempt(worker.worker_id, attempt_id)
+        worker.is_draining, worker.has_queue = False, True
+        self._pool.update_worker(worker)
+        self._adopt_attempts(worker, [item for key, item in attempts.items() if key not in worker.attempts], event.queue)
+
+    def _adopt_attempts(self, worker: Worker, attempts: Iterable[Attempt], queue: QueueState | None) -> None:
+        now = self._context.now
+        for attempt in attempts:
             running = RunningAttempt(attempt, worker.worker_id, "first", now, now, now, is_adopted=True)
             running.is_counted = self._dispatcher.is_own_attempt(attempt.attempt_id)
             self._pool.add_attempt(worker, running)
             queues = self._pool.job_queues[attempt.job_id]
-            if event.queue is None or attempt.attempt_id in event.queue.slot_holder_ids:
+            if queue is None or attempt.attempt_id in queue.slot_holder_ids:
                 queues.add_slot(worker.worker_id)
             else:
                 queues.get_queue(worker.worker_id).overlap_count += 1
             if (run := self._find_run(running.attempt)) is not None:
                 run.adopt_attempt(running)
-        if event.queue is not None:
-            self._adopt_queues(worker, event.queue.attempts)
+        if queue is not None:
+            self._adopt_queues(worker, queue.attempts)
 
     def _adopt_queues(self, worker: Worker, attempts: tuple[Attempt, ...]) -> None:
         now = self._context.now

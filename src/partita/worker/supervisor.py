@@ -22,6 +22,7 @@ from partita.control.messages import (
     DriverMessage,
     EnvironmentNotice,
     Heartbeat,
+    LeaseNotice,
     MoveOrder,
     PrefetchOrder,
     PrefixOrder,
@@ -182,7 +183,7 @@ class Supervisor:
         self._environment = msgspec.structs.replace(environment, resources=self._pool.resource_units.counts)
         self._send_notice(EnvironmentNotice(self._environment))
 
-    def _send_notice(self, notice: DrainNotice | EnvironmentNotice) -> None:
+    def _send_notice(self, notice: DrainNotice | LeaseNotice | EnvironmentNotice) -> None:
         """A later connection starts with the current notices."""
         if self._link.channel is not None:
             self._link.channel.send_message(notice)
@@ -221,7 +222,6 @@ class Supervisor:
         return self._link.channel is not None and self._link.silent_seconds < _SUSPECT_DRIVER_SECONDS
 
     async def _run_links(self, epoch: EpochRecord) -> None:
-        """The scheduler that gets the lease must learn of the running attempts, so its link always starts anew."""
         self._lease_moved.clear()
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -230,10 +230,8 @@ class Supervisor:
                 while True:
                     await self._lease_moved.wait()
                     self._lease_moved.clear()
-                    if self._link.task is not None:
-                        self._link.task.cancel()
-                        await asyncio.wait([self._link.task])
-                    self._link.task = tasks.create_task(self._connect_repeatedly(self._link, epoch))
+                    if self._link.task is None:
+                        self._link.task = tasks.create_task(self._connect_repeatedly(self._link, epoch))
         except ExceptionGroup as group:  # The command prints the message of a refusal.
             raise group.exceptions[0] from None
 
@@ -243,6 +241,13 @@ class Supervisor:
         self._lease.move_to(scheduler_index, self._pool.get_attempts())
         self._links.setdefault(scheduler_index, _Link(scheduler_index)).last_contact_at = time.monotonic()
         self._lease_moved.set()
+        self._announce_lease()
+
+    def _announce_lease(self) -> None:
+        """For a connection on which the worker drains. Replacing it would lose the attempts that it still runs."""
+        if not self._is_draining:
+            self._send_notice(EnvironmentNotice(self._environment))
+            self._send_notice(LeaseNotice(self._pool.get_attempts(), self._queue.get_state()))
 
     def _is_needed(self, link: _Link) -> bool:
         has_outcomes = bool(link.unsent_outcomes) and link.silent_seconds < _REPLY_TIMEOUT_SECONDS
@@ -310,12 +315,16 @@ class Supervisor:
             attempts = self._lease.select_attempts(link.scheduler_index, self._pool.get_attempts())
             attempts += tuple(item.attempt for item in link.unsent_outcomes if isinstance(item, AttemptReport))
             queue = self._queue.get_state() if link is self._link else None
-            await channel.exchange_hello(msgspec.structs.replace(self._hello, running_attempts=attempts, queue=queue))
+            is_draining = self._is_draining or link is not self._link
+            hello = msgspec.structs.replace(self._hello, running_attempts=attempts, queue=queue, is_draining=is_draining)
+            await channel.exchange_hello(hello)
         link.channel, link.start_order_count, link.last_contact_at = channel, 0, time.monotonic()
-        if self._is_draining or link is not self._link:
+        if self._is_draining:
             channel.send_message(DrainNotice())
         channel.send_message(EnvironmentNotice(self._environment), *link.unsent_outcomes)
         link.unsent_outcomes.clear()
+        if is_draining and link is self._link:
+            self._announce_lease()
 
     async def _send_heartbeats(self, link: _Link, channel: Channel) -> None:
         while self._is_needed(link):

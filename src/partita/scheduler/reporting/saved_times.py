@@ -6,7 +6,7 @@ from partita.model.job import JobHistory, Resumption, TaskManifest, TaskRecord
 from partita.scheduler.graph.layout import parse_set_name
 
 SetTimes = dict[str, tuple[float, float]]
-"""By the name of a task set: its first start and last finish on the workers' clocks. Only the status uses them."""
+"""By the name of a task set: its first start and last finish on the workers' clocks. No guarantee depends on them."""
 
 
 def compute_set_times(records: Iterable[TaskRecord], history: JobHistory) -> SetTimes:
