@@ -343,12 +343,16 @@ class Scheduler:
     def _handle_returned_lease(self, worker: Worker, event: events.LeaseReturned) -> None:
         """Only the holder of the lease learns of the starts and ends of other schedulers' attempts."""
         attempts = {attempt.attempt_id: attempt for attempt in event.running_attempts}
-        ended_ids = [key for key, item in worker.attempts.items() if not (key in attempts or item.task or item.is_reported)]
+        ended_ids = [
+            key for key, item in worker.attempts.items() if not (key in attempts or item.task or item.is_reported)
+        ]
         for attempt_id in ended_ids:
             self._end_attempt(worker.worker_id, attempt_id)
         worker.is_draining, worker.has_queue = False, True
         self._pool.update_worker(worker)
-        self._adopt_attempts(worker, [item for key, item in attempts.items() if key not in worker.attempts], event.queue)
+        self._adopt_attempts(
+            worker, [item for key, item in attempts.items() if key not in worker.attempts], event.queue
+        )
 
     def _adopt_attempts(self, worker: Worker, attempts: Iterable[Attempt], queue: QueueState | None) -> None:
         now = self._context.now

@@ -316,7 +316,9 @@ class Supervisor:
             attempts += tuple(item.attempt for item in link.unsent_outcomes if isinstance(item, AttemptReport))
             queue = self._queue.get_state() if link is self._link else None
             is_draining = self._is_draining or link is not self._link
-            hello = msgspec.structs.replace(self._hello, running_attempts=attempts, queue=queue, is_draining=is_draining)
+            hello = msgspec.structs.replace(
+                self._hello, running_attempts=attempts, queue=queue, is_draining=is_draining
+            )
             await channel.exchange_hello(hello)
         link.channel, link.start_order_count, link.last_contact_at = channel, 0, time.monotonic()
         if self._is_draining:
