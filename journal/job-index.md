@@ -29,3 +29,9 @@ Open jobs come from the listing of the storage directory. Jobs of earlier releas
 | 28,000 | 2,003, 1,918, 2,019 | 5.6, 5.1, 5.0 | 1,274, 1,241, 1,306 | 2.3, 1.9, 1.4 |
 
 The web interface's list, and one check by each new driver, still read every job. The submission's added operations were not timed on a network mount.
+
+## Directories that every member can write
+
+A day's directory was first created by `mkdir` and then shared by `chmod`. A submitter with umask 022 who was killed between the two left it unwritable for the
+group, so no other user could submit a job that day. For `job-index/` and `uncollected/` it lasted for ever. Each directory is now prepared in `scratch/` and renamed into place.
+It holds a placeholder file, because a rename would replace an empty directory to which another submission is about to add its entry.
