@@ -164,7 +164,9 @@ class MooseFs:
         }
         self._start_server(name, ["mfschunkserver"], settings)
 
-    def start_mount(self, index: int = 0, mount_point: Path | None = None, timeout_seconds: int = 30) -> Path:
+    def start_mount(
+        self, index: int = 0, mount_point: Path | None = None, timeout_seconds: int = 30, source_address: str = ""
+    ) -> Path:
         """Starts a client. Calls fail with EIO after timeout_seconds without a server."""
         name = f"mount{index}"
         directory = self._create_directory(name)
@@ -174,6 +176,7 @@ class MooseFs:
         mount_point.mkdir(parents=True, exist_ok=True)
         options = f"mfsnice=0,mfsallowoomkiller,mfstimeout={timeout_seconds},mfsport={self.master_port}"
         options += "" if self.has_client_caches else ",mfsattrcacheto=0,mfsdirentrycacheto=0"
+        options += f",mfsbind={source_address}" if source_address else ""
         # Without nonempty, a file that was written to the bare mount point would prevent every later mount.
         command = ["mfsmount", "-f", "-H", self.master_host, str(mount_point), "-o", f"{options},nonempty"]
         process = self._start_process(name, command)

@@ -1,5 +1,6 @@
 """Record a history of jobs on a running cluster while you inject faults, then check it.
 
+python -m tools.chaos campaign DIRECTORY --seed N  # all of the following on one machine, with storage faults
 python -m tools.chaos prepare CRAWL               # after examples/generate_crawl.py CRAWL
 python -m tools.chaos node TRIGGER -- partita worker --storage DIR --log-level debug 2>> LOG
 python -m tools.chaos retain FILES --storage DIR --retained DIR --master HOST --chunkservers N &
@@ -16,6 +17,7 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
+from tools.chaos.campaign import PROFILES, check_campaign, run_campaign
 from tools.chaos.checker import check_history
 from tools.chaos.faults import run_node
 from tools.chaos.history import HistoryWriter, read_history
@@ -32,6 +34,12 @@ from tools.moosefs import MooseFs, wait_until
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     actions = parser.add_subparsers(dest="action", required=True)
+    campaign = actions.add_parser("campaign", help="run and check a cluster on MooseFS on this machine; needs root")
+    campaign.add_argument("directory", type=Path, help="a new directory on a local disk")
+    campaign.add_argument("--seed", type=int, required=True)
+    campaign.add_argument("--profile", choices=PROFILES, default="scaled")
+    campaign.add_argument("--duration", type=float, default=400, help="seconds of faults")
+    campaign.add_argument("--check-only", action="store_true", help="check the history that directory holds")
     prepare = actions.add_parser("prepare", help="compute the expected results with plain DuckDB")
     prepare.add_argument("data", type=Path)
     node = actions.add_parser("node", help="keep a driver or worker running, and send it random signals")
@@ -68,6 +76,10 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     args = parse_arguments()
+    if args.action == "campaign":
+        if not args.check_only:
+            run_campaign(args.directory.absolute(), PROFILES[args.profile], args.seed, args.duration)
+        return check_campaign(args.directory, PROFILES[args.profile])
     if args.action == "prepare":
         write_expected_digests(args.data, args.queries)
         return 0

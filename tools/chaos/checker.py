@@ -16,14 +16,18 @@ from tools.chaos.history import (
     Digest,
     Event,
     Execution,
+    Leftovers,
     NodeExit,
     Takeover,
     TaskCommit,
     UncleanedJobs,
+    UnindexedJobs,
+    WriterList,
 )
 from tools.chaos.history_index import CLOCK_TOLERANCE_SECONDS, TASK_ID, History, get_outcome
 
 _STALL_FAILURE = re.compile(r"failed: .*stalled")
+_LISTED_JOB_COUNT = 20
 
 
 class Violation(NamedTuple):
@@ -56,13 +60,14 @@ def _check_atomic_visibility(history: History) -> Iterator[str]:
 
 
 def _check_commit_durability(history: History) -> Iterator[str]:
-    """Every poll that starts after exit code 0, and before any overwrite, sees that job's output."""
+    """Every poll that starts after exit code 0 sees that job's output, until an overwrite is submitted or resumed."""
     for job in history.jobs.values():
         reported_times = [c.finished_at for outcome, c in history.list_outcomes(job.job_id) if outcome == "committed"]
-        if not reported_times or job.writes_table:
+        if not reported_times or job.writes_table or job.expected == "update":
             continue
         observations = history.observations[job.output_path]
         overwrite_times = [start for start, _ in history.list_overwrite_intervals(job.output_path)]
+        overwrite_times += history.list_overwrite_resumptions(job.output_path, job.job_id)
         end = min((start for start in overwrite_times if start > reported_times[0]), default=float("inf"))
         for observation in observations:
             is_later = observation.last_started_at > reported_times[0] and observation.first_finished_at < end
@@ -78,14 +83,50 @@ def _check_exact_rows(history: History) -> Iterator[str]:
         job = history.jobs.get(content.job_id)
         if job is None or content.digest != job.expected:
             yield f"{content.job_id} has {content.digest}, expected {job and job.expected}"
+        elif content.shard_hashes != job.shard_hashes:
+            yield f"{job.job_id} has the shards {content.shard_hashes}, expected {job.shard_hashes}"
     checked_job_ids = {content.job_id for content in contents}
     for job in history.jobs.values():
-        is_checked = job.writes_table or job.job_id in checked_job_ids
+        is_checked = job.writes_table or job.job_id in checked_job_ids or job.expected == "update"
         if history.get_final_outcome(job.job_id) == "committed" and not is_checked:
             yield f"{job.job_id} committed, but its rows were not read"
         for command in history.commands[job.job_id]:
             if command.name == "verify" and command.exit_code not in (0, 5):
                 yield f"partita verify rejected the output of {job.job_id}: {command.message}"
+
+
+def _check_updates(history: History) -> Iterator[str]:
+    """An output holds the id of each committed update once, so none was lost, repeated or applied after it failed."""
+    writer_lists = history.select_events(WriterList)
+    start_times = {
+        job: min(command.started_at for command in history.commands[job.job_id])
+        for job in history.jobs.values()
+        if job.expected == "update" and history.get_final_outcome(job.job_id) == "committed"
+    }
+    for job, started_at in start_times.items():
+        if not any(item.output_path == job.output_path and item.read_at > started_at for item in writer_lists):
+            yield f"{job.job_id} committed, but its rows were not read"
+    for item in writer_lists:
+        jobs = (job for job, started_at in start_times.items() if started_at < item.read_at)
+        expected_ids = sorted(job.job_id for job in jobs if job.output_path == item.output_path)
+        if sorted(item.job_ids) != expected_ids:
+            yield f"{item.output_path} holds the updates {sorted(item.job_ids)}, expected {expected_ids}"
+
+
+def _check_job_listings(history: History) -> Iterator[str]:
+    """status omits a submitted job only if it lists _LISTED_JOB_COUNT jobs that may be newer."""
+    for event in history.select_events(UnindexedJobs):
+        yield from (f"{job_id} has no entry in the job index" for job_id in event.job_ids)
+    intervals = history.list_submission_intervals()
+    for command in history.select_events(Command):
+        if command.name != "list" or command.report is None:
+            continue
+        listed_ids = set(command.report["job_ids"])
+        for job_id, (start, end) in intervals.items():
+            if end < command.started_at and job_id not in listed_ids:
+                newer_count = sum(intervals.get(other, (0, math.inf))[1] >= start for other in listed_ids)
+                if newer_count < _LISTED_JOB_COUNT:
+                    yield f"status at {command.started_at} omitted {job_id}, and listed {newer_count} newer jobs"
 
 
 def _check_output_format(history: History) -> Iterator[str]:
@@ -167,7 +208,7 @@ def _check_clean_failure(history: History) -> Iterator[str]:
         if "Traceback" in command.message or is_usage_error or command.exit_code > max_exit_code:
             yield f"partita {command.name} for {command.job_id} exited with {command.exit_code}: {command.message}"
     for job in history.jobs.values():
-        if not isinstance(job.expected, Digest):
+        if job.expected in ("refusal", "failure"):
             continue
         final_outcome = history.get_final_outcome(job.job_id)
         if final_outcome in ("unknown", "failed"):
@@ -245,6 +286,8 @@ def _check_cleanup(history: History) -> Iterator[str]:
         for job_id in event.job_ids:
             if history.get_final_outcome(job_id) in ("committed", "cancelled"):
                 yield f"the intermediate files of {job_id} outlasted gc"
+    for leftovers in history.select_events(Leftovers):
+        yield from (f"{path} outlasted gc --retention 0" for path in leftovers.paths)
 
 
 CHECKS: tuple[tuple[str, Callable[[History], Iterator[str]]], ...] = (
@@ -254,6 +297,8 @@ CHECKS: tuple[tuple[str, Callable[[History], Iterator[str]]], ...] = (
     ("P2", _check_exact_rows),
     ("P2", table_checker.check_version_rows),
     ("exactly once", table_checker.check_single_application),
+    ("exactly once", _check_updates),
+    ("job index", _check_job_listings),
     ("ownership", _check_ownership),
     ("P3", _check_saved_work),
     ("P4", _check_clean_failure),

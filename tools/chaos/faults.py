@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import TextIO
 
 import psutil
 
@@ -29,22 +30,22 @@ def run_node(command: Sequence[str], seed: str, mean_gap_seconds: float, trigger
                 if trigger_path.exists():
                     inject_fault(generator.choice(FAULT_NAMES), process, generator)
         finally:
-            _send_signal(_list_processes(process), signal.SIGKILL)
-        _write_log_entry("node exited", exit_code=process.returncode)
+            send_signal(list_processes(process), signal.SIGKILL)
+        write_log_entry("node exited", exit_code=process.returncode)
         time.sleep(_RESTART_DELAY_SECONDS)
 
 
-def inject_fault(name: str, root: psutil.Process, generator: random.Random) -> None:
+def inject_fault(name: str, root: psutil.Process, generator: random.Random, log_file: TextIO | None = None) -> None:
     """A leaf is an executor of a worker, or the driver itself. With only the root paused, executors still commit."""
-    processes = _list_processes(root)
-    leaves = [process for process in processes if len(_list_processes(process)) == 1]
+    processes = list_processes(root)
+    leaves = [process for process in processes if len(list_processes(process)) == 1]
     action, scope = name.split("_")
     targets = {"node": processes, "root": [root], "leaf": generator.sample(leaves, min(len(leaves), 1))}[scope]
-    _write_log_entry("injecting fault", fault=name)
+    write_log_entry("injecting fault", log_file, fault=name)
     if action == "pause":
-        _send_signal(targets, signal.SIGSTOP)
+        send_signal(targets, signal.SIGSTOP)
         time.sleep(generator.uniform(0, _MAX_PAUSE_SECONDS))
-    _send_signal(targets, {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGCONT}[action])
+    send_signal(targets, {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGCONT}[action])
 
 
 def _wait_for_exit(process: psutil.Popen, timeout_seconds: float) -> bool:
@@ -54,17 +55,18 @@ def _wait_for_exit(process: psutil.Popen, timeout_seconds: float) -> bool:
     return False
 
 
-def _list_processes(root: psutil.Process) -> list[psutil.Process]:
+def list_processes(root: psutil.Process) -> list[psutil.Process]:
     with suppress(psutil.NoSuchProcess):
         return [root, *root.children(recursive=True)]
     return []
 
 
-def _send_signal(processes: Sequence[psutil.Process], signal_number: int) -> None:
+def send_signal(processes: Sequence[psutil.Process], signal_number: int) -> None:
     for process in processes:
         with suppress(psutil.NoSuchProcess):
             process.send_signal(signal_number)
 
 
-def _write_log_entry(message: str, **fields: object) -> None:
-    sys.stderr.write(json.dumps({"time": datetime.now(UTC).isoformat(), "message": message, **fields}) + "\n")
+def write_log_entry(message: str, log_file: TextIO | None = None, **fields: object) -> None:
+    entry = {"time": datetime.now(UTC).isoformat(), "message": message, **fields}
+    (log_file or sys.stderr).write(json.dumps(entry) + "\n")

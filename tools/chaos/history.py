@@ -24,11 +24,14 @@ class Job(msgspec.Struct, frozen=True, tag=True):
     output_path: str
     query_name: str
     options: tuple[str, ...]
-    expected: Digest | Literal["refusal", "failure"]
+    expected: Digest | Literal["refusal", "failure", "update"]
+    """update: the job adds its id to the rows that its output holds, which a WriterList shows."""
     allowed_error: str | None = None
     """If the client itself gives the job a cause to fail or be refused: text that the message must contain."""
     bad_files: tuple[str, ...] = ()
     """The input files that the client has damaged."""
+    shard_hashes: tuple[str, ...] = ()
+    """With --shards: those of a local run without faults."""
 
     @property
     def writes_table(self) -> bool:
@@ -52,9 +55,11 @@ class Command(msgspec.Struct, frozen=True, tag=True):
         "verify",
         "gc",
         "vacuum",
+        "list",
     ]
     """submit is run --detach. run_changed has other settings or lacks the job id that it needs. run_new_input repeats a
-    committed job after its input has gained a file. cancel_foreign is another user's.
+    committed job after its input has gained a file. cancel_foreign is another user's. list is status without a job id,
+    and its report has only job_ids.
     """
     started_at: float
     finished_at: float
@@ -79,11 +84,41 @@ class Observation(msgspec.Struct, frozen=True, tag=True):
 
 
 class Content(msgspec.Struct, frozen=True, tag=True):
-    """The rows that DuckDB read from all Parquet files in job_id's output."""
+    """The rows that DuckDB read from all data files in job_id's output."""
 
     job_id: str
     digest: Digest
     format_problems: tuple[str, ...] = ()
+    shard_hashes: tuple[str, ...] = ()
+    """Of the decompressed bytes of each JSON Lines file, in the order of their names."""
+
+
+class WriterList(msgspec.Struct, frozen=True, tag=True):
+    """The rows of an output that jobs update in place, read while none of them was running."""
+
+    output_path: str
+    job_ids: tuple[str, ...]
+    read_at: float
+
+
+class FunctionCalls(msgspec.Struct, frozen=True, tag=True):
+    """A cached function received called_count arguments in a job that needed the results of distinct_count."""
+
+    job_id: str
+    distinct_count: int
+    called_count: int
+
+
+class Leftovers(msgspec.Struct, frozen=True, tag=True):
+    """The files that outlasted all jobs and gc --retention 0."""
+
+    paths: tuple[str, ...]
+
+
+class UnindexedJobs(msgspec.Struct, frozen=True, tag=True):
+    """The jobs on storage that had no entry in the job index after the faults."""
+
+    job_ids: tuple[str, ...]
 
 
 class TableContent(msgspec.Struct, frozen=True, tag=True):
@@ -156,9 +191,17 @@ class Takeover(msgspec.Struct, frozen=True, tag=True):
 
 
 class Fault(msgspec.Struct, frozen=True, tag=True):
-    """From a node's log: tools.chaos.faults sent a signal."""
+    """From a log: a signal of tools.chaos.faults, or a fault of tools.chaos.cluster_faults."""
 
     name: str
+    started_at: float = 0.0
+
+
+class Mechanism(msgspec.Struct, frozen=True, tag=True):
+    """From the nodes' logs: one use of a mechanism that no report shows."""
+
+    name: str
+    job_id: str = ""
 
 
 class NodeExit(msgspec.Struct, frozen=True, tag=True):
@@ -173,7 +216,12 @@ Event = (
     | Observation
     | Content
     | TableContent
+    | WriterList
+    | FunctionCalls
     | UncleanedJobs
+    | Leftovers
+    | UnindexedJobs
+    | Mechanism
     | Execution
     | TaskCommit
     | UnavailableFile

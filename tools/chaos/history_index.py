@@ -52,6 +52,26 @@ class History:
                 intervals.append((self.commands[job.job_id][0].started_at, min(ends)))
         return intervals
 
+    def list_overwrite_resumptions(self, output_path: str, excluded_job_id: str) -> list[float]:
+        """The starts of partita resume for the committed jobs with --overwrite. Each accepts the current commit."""
+        return [
+            command.started_at
+            for job in self.jobs.values()
+            if job.output_path == output_path and "--overwrite" in job.options and job.job_id != excluded_job_id
+            for command in self.commands[job.job_id]
+            if command.name == "resume" and self.get_final_outcome(job.job_id) == "committed"
+        ]
+
+    def list_submission_intervals(self) -> dict[str, tuple[float, float]]:
+        """For each job of the cluster: from its first command until a command showed that it exists."""
+        intervals = {}
+        for job in self.jobs.values():
+            commands = [command for command in self.commands[job.job_id] if command.name in ("run", "submit")]
+            ends = [command.finished_at for command in commands if command.exit_code in (0, 1, 4)]
+            if ends and "--slots" not in job.options:
+                intervals[job.job_id] = min(command.started_at for command in commands), min(ends)
+        return intervals
+
     def find_recomputation_cause(self, execution: Execution) -> str | None:
         """Only a loss in a later stage can need a deleted file, and only a rerun of an earlier one changes an input."""
         deadline = (execution.dispatched_at or math.inf) + CLOCK_TOLERANCE_SECONDS

@@ -1,5 +1,6 @@
 """The load client: runs scenarios, several at a time, and records the history."""
 
+import itertools
 import os
 import random
 import time
@@ -9,6 +10,8 @@ from pathlib import Path
 
 from tools.chaos import workload
 from tools.chaos.history import HistoryWriter, UncleanedJobs
+from tools.chaos.mechanism_scenario import MECHANISM_SCENARIO_NAMES, MechanismScenario
+from tools.chaos.object_scenario import OBJECT_SCENARIO_NAMES, ObjectScenario
 from tools.chaos.scenario import LoadOptions, Scenario, retry_on_storage_error
 from tools.chaos.table_scenario import TableScenario
 
@@ -43,13 +46,15 @@ def run_load(options: LoadOptions, history: HistoryWriter, script_directory: Pat
     script_directory.chmod(0o755)  # For options.user_names.
     deadline = time.monotonic() + options.duration_seconds
     scenarios: list[Scenario] = []
-    weights = [SCENARIO_WEIGHTS[name] for name in options.scenario_names]
+    weights = [SCENARIO_WEIGHTS.get(name, 1) for name in options.scenario_names]
+    cycle = itertools.cycle(random.Random(options.name).sample(options.scenario_names, len(weights)))
 
     def run_scenarios(client_index: int) -> None:
         scenario_index = 0
         while time.monotonic() < deadline:
             name = f"{options.name}-{client_index}-{scenario_index}"
             [scenario_name] = random.Random(name).choices(options.scenario_names, weights)
+            scenario_name = next(cycle) if options.cycles_scenarios else scenario_name
             scenarios.append(scenario := get_scenario_type(scenario_name)(name, options, history, script_directory))
             scenario.run(scenario_name)
             scenario_index += 1
@@ -65,6 +70,10 @@ def run_load(options: LoadOptions, history: HistoryWriter, script_directory: Pat
 
 
 def get_scenario_type(scenario_name: str) -> type[Scenario]:
+    if scenario_name in MECHANISM_SCENARIO_NAMES:
+        return MechanismScenario
+    if scenario_name in OBJECT_SCENARIO_NAMES:
+        return ObjectScenario
     return TableScenario if scenario_name in _TABLE_SCENARIO_WEIGHTS else Scenario
 
 

@@ -1,5 +1,6 @@
 """A reader that polls an output path and records what it sees."""
 
+import hashlib
 import json
 import os
 import threading
@@ -9,6 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
@@ -16,6 +18,7 @@ from partita.storage.layout import REPLACEMENT_GUARD_NAME
 from tools.chaos.history import HistoryWriter, Observation
 
 POLL_INTERVAL_SECONDS = 0.05
+SHARD_SUFFIX = ".jsonl.zst"
 ORDER_COLUMN = "sort_key"
 """An output that has this column must be sorted by it."""
 
@@ -101,12 +104,18 @@ def find_format_problems(output_path: Path) -> Iterator[str]:
     previous_keys = np.zeros(1, np.uint64)
     for entry in entries:
         name = entry["path"]
-        with pq.ParquetFile(output_path / name) as file:
-            row_count = file.metadata.num_rows
-            if ORDER_COLUMN in file.schema.names:
-                previous_keys = keys = np.concatenate((previous_keys[-1:], file.read([ORDER_COLUMN])[0].to_numpy()))
-                if (keys[1:] < keys[:-1]).any():
-                    yield f"{ORDER_COLUMN} decreases in or before {name}"
+        if name.endswith(SHARD_SUFFIX):
+            row_count = _read_shard(output_path / name).count(b"\n")
+            if row_count - min(other["row_count"] for other in entries) > 1:
+                yield f"{name} has {row_count} rows, which exceeds another shard by more than one"
+        else:
+            with pq.ParquetFile(output_path / name) as file:
+                row_count = file.metadata.num_rows
+                if ORDER_COLUMN in file.schema.names:
+                    keys = np.concatenate((previous_keys[-1:], file.read([ORDER_COLUMN])[0].to_numpy()))
+                    previous_keys = keys
+                    if (keys[1:] < keys[:-1]).any():
+                        yield f"{ORDER_COLUMN} decreases in or before {name}"
         if row_count != entry["row_count"]:
             yield f"{name} has {row_count} rows, but its manifest entry says {entry['row_count']}"
         if row_count == 0 and len(entries) > 1:
@@ -115,6 +124,16 @@ def find_format_problems(output_path: Path) -> Iterator[str]:
             yield f"{name} lacks the commit id"
     if manifest["row_count"] != sum(entry["row_count"] for entry in entries):
         yield f"the manifest's row_count {manifest['row_count']} is not the sum over its files"
+
+
+def compute_shard_hashes(output_path: Path) -> tuple[str, ...]:
+    names = sorted(name for name, _ in list_file_sizes(output_path) if name.endswith(SHARD_SUFFIX))
+    return tuple(hashlib.sha256(_read_shard(output_path / name)).hexdigest()[:16] for name in names)
+
+
+def _read_shard(path: Path) -> bytes:
+    content: bytes = pa.input_stream(pa.py_buffer(path.read_bytes()), compression="zstd").read()
+    return content
 
 
 def find_mode_problems(output_path: Path, umask: int) -> Iterator[str]:

@@ -22,7 +22,13 @@ import pyarrow.parquet as pq
 
 from tools.chaos import workload
 from tools.chaos.history import Command, Content, Digest, HistoryWriter, Job
-from tools.chaos.reader import find_format_problems, find_mode_problems, observe_output, poll_output
+from tools.chaos.reader import (
+    compute_shard_hashes,
+    find_format_problems,
+    find_mode_problems,
+    observe_output,
+    poll_output,
+)
 
 COMMITTED, FAILED, REFUSED, CANCELLED, UNKNOWN = 0, 1, 3, 4, 5
 MAX_RESUME_COUNT = 10
@@ -47,6 +53,8 @@ class LoadOptions:
     """Pass no planning options, in place of random ones."""
     user_names: Sequence[str] = ()
     """Each scenario runs its commands as one of these Unix users, with a random umask. Needs root."""
+    cycles_scenarios: bool = False
+    """Run all scenario_names in turn, in place of a weighted draw, so that a short load omits none."""
 
 
 def retry_on_storage_error(operation: Callable[[], Result], attempt_count: int = 100) -> Result:
@@ -61,6 +69,7 @@ class Scenario:
     """The jobs that write one output path. Each scenario takes its jobs to a final state."""
 
     _observe_output = staticmethod(observe_output)
+    _excluded_option_names: Sequence[str] = ()
 
     def __init__(self, name: str, options: LoadOptions, history: HistoryWriter, script_directory: Path) -> None:
         self.job_ids: list[str] = []
@@ -74,6 +83,8 @@ class Scenario:
         self._user_name = self._random.choice(options.user_names or [None])
         self._umask = self._random.choice([0o002, 0o007, 0o022, 0o027])
         self._output_path = options.work_directory / name / "output"
+        self._output_location = str(self._output_path)
+        """What the commands get in place of _output_path."""
         self._input_directory = options.work_directory / f"{name}.input"
         self._is_local = False
         self._run_arguments: dict[str, list[str]] = {}
@@ -98,6 +109,8 @@ class Scenario:
                 if job_id not in self._unlisted_job_ids and not self._is_local:
                     self._run_until_known(job_id, "wait", [job_id])
                     self._run_until_known(job_id, "status", [job_id])
+            if not self._is_local:
+                self._run_command("", "list", [])
         self._remove_files()
 
     def _create_parent_directory(self) -> None:
@@ -265,11 +278,12 @@ class Scenario:
     def _define_job(
         self,
         query_name: str | None = None,
-        data_directory: Path | None = None,
+        data_directory: Path | str | None = None,
         allowed_error: str | None = None,
         options: Sequence[str] = (),
         result: Digest | str | None = None,
         bad_files: tuple[str, ...] = (),
+        shard_hashes: tuple[str, ...] = (),
     ) -> tuple[str, list[str]]:
         """Records a new job, and returns its id and the arguments of partita run.
 
@@ -279,13 +293,15 @@ class Scenario:
         self.job_ids.append(job_id)
         query_name = query_name or self._random.choice(self._options.query_names)
         digests = retry_on_storage_error(lambda: workload.read_expected_digests(self._options.data_directory))
-        expected = {**digests, "failure": "failure", "refusal": "refusal"}.get(result or query_name, result)
+        expected = {**digests, "failure": "failure", "refusal": "refusal", "update": "update"}.get(
+            result or query_name, result
+        )
         options = (*self._draw_options(), *options)
         self._history.append_event(
-            Job(job_id, str(self._output_path), query_name, options, expected, allowed_error, bad_files)
+            Job(job_id, str(self._output_path), query_name, options, expected, allowed_error, bad_files, shard_hashes)
         )
         data_directory = data_directory or self._options.data_directory
-        variables = ["--var", f"data={data_directory}", "--var", f"output={self._output_path}"]
+        variables = ["--var", f"data={data_directory}", "--var", f"output={self._output_location}"]
         script_path = self._script_directory / f"{query_name}.sql"
         self._run_arguments[job_id] = [str(script_path), "--job-id", job_id, *variables, *options]
         return job_id, self._run_arguments[job_id]
@@ -304,7 +320,8 @@ class Scenario:
             "--max-bad-files": ["3", None],
         }
         drawn = {name: self._random.choice(values) for name, values in choices.items()}
-        return [word for name, value in drawn.items() if value for word in (name, value)]
+        names = [name for name, value in drawn.items() if value and name not in self._excluded_option_names]
+        return [word for name in names for word in (name, drawn[name])]
 
     def _draw_delay(self) -> float:
         return self._random.uniform(0, 2 * self._options.typical_job_seconds)
@@ -345,6 +362,14 @@ class Scenario:
                 with suppress(FileExistsError):
                     os.symlink(self._options.data_directory / name / file_name, data_directory / name / file_name)
 
+    def _link_pages(self, sources: dict[str, Path]) -> None:
+        directory = self._input_directory / "pages"
+        for path in list(directory.iterdir()):
+            if path.name not in sources or not path.samefile(sources[path.name]):
+                path.unlink()
+        for name in sources.keys() - os.listdir(directory):
+            os.symlink(sources[name], directory / name)
+
     def _resume_until_final(self, job_id: str, exit_code: int, run_arguments: list[str] | None = None) -> None:
         """With run_arguments, repeats partita run, which is how a local run resumes."""
         name, arguments = ("run", run_arguments) if run_arguments else ("resume", [job_id])
@@ -361,7 +386,8 @@ class Scenario:
             problems = retry_on_storage_error(
                 lambda: (*find_format_problems(self._output_path), *find_mode_problems(self._output_path, self._umask))
             )
-            self._history.append_event(Content(observation.job_id, digest, problems))
+            shard_hashes = retry_on_storage_error(lambda: compute_shard_hashes(self._output_path))
+            self._history.append_event(Content(observation.job_id, digest, problems, shard_hashes))
             self._run_until_known(observation.job_id, "verify", [str(self._output_path)])
 
     def _run_until_known(self, job_id: str, name: str, arguments: list[str]) -> int:
@@ -382,6 +408,7 @@ class Scenario:
                 "run_new_input": ["run"],
                 "cancel_foreign": ["cancel"],
                 "status": ["status", "--json"],
+                "list": ["status", "--json"],
                 **{word: [word, "--report", str(report_path)] for word in ("run", "wait", "resume")},
             }.get(name, [name])
             is_standalone = name in ("verify", "vacuum") or self._is_local
@@ -407,6 +434,8 @@ class Scenario:
             finished_at, exit_code, report = time.time(), process.returncode, None
             if name == "status" and exit_code == 0:
                 report, output = json.loads(output), ""
+            elif name == "list" and exit_code == 0:
+                report, output = {"job_ids": [job["job_id"] for job in json.loads(output)["jobs"]]}, ""
             elif exit_code >= 0 and report_path.exists():
                 report = json.loads(report_path.read_bytes())
         message = output[:500] + errors[-2000:]

@@ -1,6 +1,5 @@
 """Scenarios that write several versions of one Delta table."""
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -36,7 +35,7 @@ class TableScenario(Scenario):
         unused_paths = self._list_page_paths()
         self._random.shuffle(unused_paths)
         sources = {f"first-{index}.parquet": unused_paths.pop() for index in range(len(unused_paths) // 2)}
-        retry_on_storage_error(lambda: self._link_input(self._input_directory))
+        data_directory = retry_on_storage_error(self._create_input)
         committed_job_id = None
         for step_index in range(_STEP_COUNT):
             retry_on_storage_error(lambda: self._link_pages(sources))
@@ -48,14 +47,14 @@ class TableScenario(Scenario):
             options += self._random.choices([[], ["--full-refresh"], ["--purge-deleted"]], [18, 1, 1])[0]
             steps = [self._run_plain, self._run_kill_client, self._run_beside_vacuum]
             run_step = self._random.choice(steps + [self._run_cancel] * (step_index < _STEP_COUNT - 1))
-            run_step(query_name=query_name, data_directory=self._input_directory, options=options, result=expected)
+            run_step(query_name=query_name, data_directory=data_directory, options=options, result=expected)
             version_count = self._recorded_version_count
             self._record_content()
             committed_job_id = self.job_ids[-1] if self._recorded_version_count > version_count else None
             name = self._random.choice(sorted(sources))
             unused_paths.insert(0, sources.pop(name))
             sources[self._random.choice([name, f"added-{step_index}.parquet"])] = unused_paths.pop()
-        self._run_child("next", "read_table", options=["--var", f"table={self._output_path}"], result=expected)
+        self._run_child("next", "read_table", options=["--var", f"table={self._output_location}"], result=expected)
 
     def _run_append(self) -> None:
         steps = [self._run_plain, self._run_kill_client, self._run_cancel, self._run_beside_vacuum]
@@ -71,7 +70,7 @@ class TableScenario(Scenario):
         with ThreadPoolExecutor(1) as pool:
             job = pool.submit(self._run_plain, **definition)
             while not job.done() and self._recorded_version_count:
-                self._run_command("", "vacuum", [str(self._output_path), "--retention", "0"])
+                self._run_command("", "vacuum", [self._output_location, "--retention", "0"])
                 time.sleep(1)
         job.result()
 
@@ -86,13 +85,10 @@ class TableScenario(Scenario):
         define_job = partial(self._define_job, allowed_error=_CONFLICT_ERROR, **definition)
         self._run_competing_jobs([define_job(), define_job()])
 
-    def _link_pages(self, sources: dict[str, Path]) -> None:
-        directory = self._input_directory / "pages"
-        for path in list(directory.iterdir()):
-            if path.name not in sources or not path.samefile(sources[path.name]):
-                path.unlink()
-        for name in sources.keys() - os.listdir(directory):
-            os.symlink(sources[name], directory / name)
+    def _create_input(self) -> Path | str:
+        """Returns the data directory whose pages _link_pages sets."""
+        self._link_input(self._input_directory)
+        return self._input_directory
 
     def _record_content(self) -> None:
         latest_version = retry_on_storage_error(lambda: find_latest_version(self._output_path))
@@ -104,4 +100,4 @@ class TableScenario(Scenario):
             self._history.append_event(content)
         if versions:
             self._recorded_version_count = versions.stop
-            self._run_until_known(self.job_ids[-1], "verify", [str(self._output_path)])
+            self._run_until_known(self.job_ids[-1], "verify", [self._output_location])

@@ -10,7 +10,7 @@ import msgspec
 import pyarrow as pa
 
 from tools.chaos.history import Digest
-from tools.chaos.reader import ORDER_COLUMN, list_file_sizes
+from tools.chaos.reader import ORDER_COLUMN, SHARD_SUFFIX, list_file_sizes
 
 _EXAMPLE_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
 _CLEAN_SCRIPT = (_EXAMPLE_DIRECTORY / "clean.sql").read_text()
@@ -85,7 +85,46 @@ _FAILING_SCRIPT = _build_script(
 _REFUSED_SCRIPT = _build_script(f"SELECT url FROM {_PAGES} POSITIONAL JOIN (SELECT status AS other FROM {_PAGES})")
 _CHAINED_SCRIPT = _build_script(_build_join("read_parquet('{url_counts}/*.parquet')"))
 """Reads the output of url_counts, and has the result of skewed_join."""
+SHARD_SCRIPTS = {
+    "pipeline": (_EXAMPLE_DIRECTORY / "pipeline.sql").read_text(),
+    "clean_shards": _CLEAN_SCRIPT[: _CLEAN_SCRIPT.index("(FORMAT")] + "(FORMAT json, COMPRESSION zstd);",
+}
+_SLOW_SCRIPT = _build_script(
+    f"""SELECT url, page_id, text, DELAY(page_id % 1 + {{delay_ms}}) IS NULL AS has_slept
+    FROM (FROM {_PAGES} WHERE DELAY(strlen(text) % 1 + {{delay_ms}}) IS NULL)
+    QUALIFY row_number() OVER (PARTITION BY url ORDER BY page_id) = 1"""
+)
+_MECHANISM_SCRIPTS = {
+    # ids.parquet has 70 million rows, so each iteration runs as stages.
+    "recursion": f"""CREATE TABLE edges AS
+        SELECT id // 9 AS parent_id, id AS child_id FROM '{{data}}/ids.parquet'
+        SEMI JOIN (FROM {_PAGES} WHERE status = 200) ON id = page_id WHERE id IS NOT NULL;
+    COPY (WITH RECURSIVE labels(id, label) USING KEY (id, min(label)) AS (
+        SELECT parent_id, parent_id FROM edges UNION SELECT child_id, label FROM labels JOIN edges ON parent_id = id)
+    FROM labels) TO '{{output}}' (FORMAT parquet);""",
+    # Both stages sleep for each row, so their tasks last long enough to commit prefixes.
+    "slow_sql": _SLOW_SCRIPT.replace("DELAY", "sleep_ms"),
+    "slow_function": _SLOW_SCRIPT.replace("DELAY", "sleep_in_python"),
+    # Each of a few row groups needs more than a slot's memory, so several subtasks of a group fail at once.
+    "large_scan": _build_script(
+        f"""SELECT url, page_id, text, text_hash FROM (
+            SELECT *, hash(repeat(text, CASE WHEN page_id < 1200 THEN 400 ELSE 1 END)) AS text_hash FROM {_PAGES})
+        QUALIFY row_number() OVER (PARTITION BY url ORDER BY text_hash, page_id) = 1"""
+    ),
+    # The call follows an aggregate, so only its cache can spare it, and no retained scan.
+    "cached": _build_script(f"SELECT url, count(*) AS page_count, score(url) AS score FROM {_PAGES} GROUP BY url"),
+    "gated": _build_script(f"SELECT wait_for_gate(count(*)) AS page_count FROM {_PAGES}"),
+    "first_update": _build_script("SELECT '{writer}' AS writer"),
+    "update": _build_script("FROM read_parquet('{output}/*.parquet') UNION ALL SELECT '{writer}'"),
+}
+_FUNCTION_MACROS = """CREATE MACRO sleep_in_python(milliseconds) AS NULL;
+CREATE MACRO wait_for_gate(value) AS value;
+CREATE MACRO score(url) AS ('0x' || md5(url || '{version}')[:12])::BIGINT;
+"""
+"""What the Python functions of tools.chaos.mechanism_scenario return."""
 SCRIPTS = {
+    **SHARD_SCRIPTS,
+    **_MECHANISM_SCRIPTS,
     **VALID_SCRIPTS,
     **REFRESH_SCRIPTS,
     "append": _APPEND_SCRIPT,
@@ -119,6 +158,7 @@ def compute_expected_digests(data_directory: Path, query_names: Sequence[str]) -
 def compute_expected_digest(query_name: str, page_paths: Sequence[Path], variables: dict[str, object]) -> Digest:
     """Runs the script over page_paths in place of its glob. Raises duckdb.Error during an outage."""
     script = SCRIPTS[query_name].replace("'{data}/pages/*.parquet'", str([str(path) for path in page_paths]))
+    script = _FUNCTION_MACROS + script
     for name, value in variables.items():
         script = script.replace(f"{{{name}}}", str(value))
     with _connect() as connection:
@@ -131,13 +171,20 @@ def compute_rows_digest(rows: pa.Table) -> Digest:
 
 
 def compute_output_digest(output_path: Path) -> Digest:
-    """Reads every Parquet file below output_path, ignoring the manifest. Raises OSError during an outage.
+    """Reads every data file below output_path, ignoring the manifest. Raises OSError during an outage.
 
     DuckDB's own glob would silently skip a directory that it cannot list.
     """
-    return compute_files_digest(
-        [output_path / name for name, _ in list_file_sizes(output_path) if name.endswith(".parquet")]
-    )
+    paths = [output_path / name for name, _ in list_file_sizes(output_path)]
+    if shard_paths := [path for path in paths if path.name.endswith(SHARD_SUFFIX)]:
+        return compute_json_digest(shard_paths)
+    return compute_files_digest([path for path in paths if path.suffix == ".parquet"])
+
+
+def compute_json_digest(paths: Sequence[Path]) -> Digest:
+    """Hashes the text of each line."""
+    with _connect() as connection:
+        return _compute_digest(connection, f"FROM read_ndjson_objects({list(map(str, paths))}, compression = 'zstd')")
 
 
 def compute_files_digest(paths: Sequence[Path]) -> Digest:
