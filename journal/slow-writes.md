@@ -52,10 +52,29 @@ With one slow server, every other task had ended after about 20 s.
 | | With the two changes below | **45.5, 45.7, 45.3** | 49.7, 49.7, 49.7 | **0, 0, 0** | 5, 6, 6 |
 
 1. **Saturated storage already caused duplicates, outside every budget.** It delayed the workers' write probe beyond its 20 s, so they reported hung mounts, and all
-   their tasks were retried. An attempt in fsync now stays attached. One that is blocked in a write before its fsync is still retried.
+   their tasks were retried. An attempt in fsync now stays attached. One that was blocked in a write before its fsync was [still retried](#blocked-writes).
 2. **The wait for the task's record counts too.** I suspected it in a task that took 51 s without a repeat, but did not confirm that.
 
 The two were not timed apart, and the first series had more competing load, so its worse runs do not show their gain with one slow server.
+
+## Blocked writes
+
+A heartbeat now says whether an overdue write probe is the worker's only problem. Such a worker gets no new task, but its attempts stay attached, and their duplicates
+come from the same budget. A failed probe or an overdue read still has all of them retried. In the scheduler's test, 8 blocked workers of 4 slots cause 4 duplicates instead of 32 retries.
+
+| Option | Why not |
+|---|---|
+| Report a progress of 1 during a long `write` | The worker's other attempts, which read or compute at that moment, would still be retried. |
+| The budget of 1% alone | One worker that is cut off from the chunkservers would need several rounds of duplicates. So the budget is at least that worker's slots. |
+
+## Key stages
+
+In [the second measurement](time-breakdown.md#second-measurement), four tasks of a key stage were duplicated only after 10 s. **Wrong guess: that they had used up this budget.**
+They never came under it, because only the writer of output files reported its fsync, and that of exchange files did not. By the code, the ordinary budget of two duplicates applied, which three
+losers had exhausted, and then the rule that needs no budget for the last 5% of a stage after 10 s. The run's trace was not read again.
+
+The exchange writer now reports its fsync. That alone is too little: in the scheduler's test of that stage (100 tasks of 2 s, 300 idle slots, three losers, four blocked tasks) the stage still took 10 s.
+With a budget of 1% of the idle slots it takes at most 7 s.
 
 ## What stands in the way
 

@@ -100,12 +100,13 @@ duration is three times the expected one, or its worker is silent.
 A worker that would have taken four times as long as a duplicate counts as slow for 4 s, and for up to 64 s if that
 repeats afterwards, but at least for as long as its attempt ran. It then gets a task only if the rest of the stage would take ten times as long as that task.
 
-An attempt that waits for the fsync of its output or record reports a progress of 1. A duplicate's files get other storage servers, so
+An attempt that waits for the fsync of its output, exchange file or record reports a progress of 1. A duplicate's files get other storage servers, so
 once at most half a wave is unfinished, such attempts have their own rules. The wait does not mark the worker as slow,
 and a report of a hung mount, which saturated storage causes too, starts no retry of it.
 
 | Rule | Value |
 |---|---|
 | Overdue | The latest attempt has waited longer than it worked, and has run 1.5 times as long as the winning duplicates, or else the mean task |
-| Budget | 1% of a wave, and as much again whenever the first attempt's duration doubles. A win refunds one, or four if it took under half of the first attempt's wait. |
+| Budget | 1% of a wave, or of the idle slots if they are more, and as much again whenever the first attempt's duration doubles. A win refunds one, or four if it took under half of the first attempt's wait. |
+| Blocked writes | If only a worker's write probe is overdue, its attempts stay attached and are duplicated at once, from the same budget: 1%, or one worker's slots. |
 | Attempts | Up to eight. From the fourth, each replaces the oldest duplicate. |

@@ -233,6 +233,13 @@ def test_slow_write_that_loses_data_fails_the_attempt(context: TaskContext, monk
         write_rows(generate_rows(8, 10), context)
 
 
+def test_progress_is_1_while_the_file_is_synced(context: TaskContext, monkeypatch: pytest.MonkeyPatch) -> None:
+    observed = []
+    monkeypatch.setattr(os, "fsync", lambda _: observed.append(context.progress))
+    write_rows(generate_rows(8, 10), context)
+    assert observed == [1] and context.progress < 1
+
+
 def test_read_error_names_the_file_and_leaks_no_descriptor(
     context: TaskContext, monkeypatch: pytest.MonkeyPatch
 ) -> None:

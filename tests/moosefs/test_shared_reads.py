@@ -12,19 +12,7 @@ from tools.chaos import workload
 
 SITE_CUSTOMIZATION = "from partita.model import thresholds; thresholds.VALUE_CHECK_BYTES = 1"
 """Samples like a large job. Otherwise each job's value check reads the whole input again, bypassing the read cache."""
-OMIT_CHECKS = "; from partita.files.posix.store import PosixStore; PosixStore.may_miss_write = lambda *_: False"
-"""As on a store that reports writes at once. The failing job then always retains its run."""
 DELAY_CHECKS = "; from partita.execution.scan import late_writes; late_writes.REPORT_SECONDS = 20"
-UNCHECKED_RUN = "a job that fails before the check of its last reads retains no run, so another job scans again"
-
-
-def has_retained_run(report: dict) -> bool:
-    return all(stage["state"] == "complete" for stage in report["stages"] if stage["name"] == "stage0-check")
-
-
-def count_page_scans(reports: list[dict]) -> int:
-    stages = [stage for report in reports for stage in report["stages"] if stage["name"] == "stage0"]
-    return sum(stage["input_row_count"] > 0 for stage in stages)
 
 
 def run_concurrent_jobs(cluster: MooseFsCluster, tmp_path: Path) -> tuple[list[dict], float]:
@@ -51,24 +39,19 @@ def run_concurrent_jobs(cluster: MooseFsCluster, tmp_path: Path) -> tuple[list[d
     return reports, sum(report["input_bytes"] for report in reports) / input_bytes
 
 
-@pytest.mark.parametrize("has_checks", [False, True])
 @pytest.mark.parametrize("crawl_directory", [(96, 500)], indirect=True)
 def test_three_jobs_share_their_reads_while_a_fourth_fails(
-    cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_checks: bool
+    cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION + ("" if has_checks else OMIT_CHECKS))
+    (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     reports, read_ratio = run_concurrent_jobs(cluster, tmp_path)
-    is_retained = has_retained_run(reports[0])
-    assert is_retained or has_checks
-    assert count_page_scans(reports if is_retained else reports[1:]) == 1
-    if not is_retained and 1.6 <= read_ratio < 2.5:
-        pytest.xfail(UNCHECKED_RUN)  # The ratio then depends on timing. The next test shows the issue strictly.
+    stages = [stage for report in reports for stage in report["stages"] if stage["name"] == "stage0"]
+    assert sum(stage["input_row_count"] > 0 for stage in stages) == 1
     # The ratio is about 1.35. It is 1.7 if tasks ignore which worker holds their input, and 3.1 without a cache.
     assert 1 < read_ratio < 1.6
 
 
-@mark_known_issue(UNCHECKED_RUN)
 @pytest.mark.parametrize("crawl_directory", [(96, 500)], indirect=True)
 def test_jobs_share_the_scan_of_a_job_that_fails_before_its_check(
     cluster: MooseFsCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
@@ -76,10 +59,8 @@ def test_jobs_share_the_scan_of_a_job_that_fails_before_its_check(
     (tmp_path / "sitecustomize.py").write_text(SITE_CUSTOMIZATION + DELAY_CHECKS)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     reports, _ = run_concurrent_jobs(cluster, tmp_path)
-    assert count_page_scans(reports[1:]) <= 1
-    assert count_page_scans(reports) == 1 or not has_retained_run(reports[0])
-    with expect_known_issue():
-        assert count_page_scans(reports) == 1
+    stages = [stage for report in reports for stage in report["stages"] if stage["name"] == "stage0"]
+    assert sum(stage["input_row_count"] > 0 for stage in stages) == 1
 
 
 @mark_known_issue("up to VALUE_CHECK_BYTES, each job's value check reads the whole input, bypassing the read cache")

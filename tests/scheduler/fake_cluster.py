@@ -43,6 +43,7 @@ class FakeCluster:
         self.executed: list[Assignment] = []
         self.executors: dict[str, FakeExecutor] = {}
         self.unhealthy_reasons: dict[str, str] = {}
+        self.slow_writer_ids: set[str] = set()
         self.silent_worker_ids: set[str] = set()
         self.progress: dict[str, float] = {}
         self.blocked_reads: dict[str, tuple[StartAttempt, str, float]] = {}
@@ -190,6 +191,8 @@ class FakeCluster:
             start, path, started_at = self.blocked_reads[worker_id]
             reads = (BlockedRead(path, (0, 1), self.now - started_at),)
             blocked_attempts = (BlockedAttempt(start.assignment.attempt, reads),)
+        if worker_id in self.slow_writer_ids:
+            return events.HeartbeatReceived(worker_id, progress, "a write has not returned", has_only_slow_writes=True)
         return events.HeartbeatReceived(worker_id, progress, self.unhealthy_reasons.get(worker_id), blocked_attempts)
 
     def run_until(

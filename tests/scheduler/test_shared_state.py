@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from partita.model.state import Retention
+from partita.scheduler.commands import PublishRun
 from tests.scheduler import plans
 
 
@@ -64,3 +65,23 @@ def test_job_does_not_wait_for_a_lower_priority(cluster):
     cluster.submit_job(build_retained_plan(), "first", priority=-1)
     cluster.submit_job(build_retained_plan(), "second")
     assert cluster.run_to_commit("second", end_attempt).wall_seconds == 0
+
+
+@pytest.mark.parametrize("is_publication_hung", [False, True])
+def test_failure_waits_for_the_publication_of_a_run_until_its_timeout(cluster, is_publication_hung):
+    cluster.held_command_types = (PublishRun,)
+    cluster.submit_job(build_retained_plan(), "first")
+    cluster.submit_job(build_retained_plan(), "second")
+    cluster.fail_attempt(cluster.run_to_set("stage1"), "permanent")
+    for start in cluster.list_running("stage1"):
+        cluster.fail_attempt(start, "aborted")
+    cluster.run_until(lambda: cluster.held_commands)
+    cluster.advance_time(1)
+    assert cluster.get_status("first").state == "running" and not cluster.running
+    if is_publication_hung:
+        cluster.advance_time(cluster.config.max_failure_delay_seconds)
+        cluster.held_commands.clear()
+    cluster.release_held_commands()
+    assert cluster.get_status("first").error.message.endswith("permanent error")
+    cluster.run_to_commit("second")
+    assert has_scanned(cluster, "second") == is_publication_hung

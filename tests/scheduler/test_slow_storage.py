@@ -4,6 +4,7 @@ import random
 from collections import Counter
 from collections.abc import Callable
 
+import pytest
 from msgspec.structs import replace
 
 from partita.model.settings import JobSettings
@@ -161,3 +162,50 @@ def test_write_on_an_unhealthy_worker_is_repeated_within_the_budget(cluster):
             cluster.finish_attempt(start)
         cluster.advance_time(0.5)
     assert cluster.get_status().state == "committed"
+
+
+def block_writes(cluster: FakeCluster, worker_count: int) -> None:
+    """Starts 32 tasks on 8 workers, blocks the writes of worker_count of them, and adds an idle, healthy worker."""
+    for index in range(8):
+        cluster.add_worker(f"worker{index}", 4)
+    cluster.submit_job(plans.build_scan_plan(), settings=MANY_TASKS)
+    cluster.run_to_set("stage0")
+    cluster.progress = dict.fromkeys(cluster.running, 0.5)
+    cluster.slow_writer_ids = {f"worker{index}" for index in range(worker_count)}
+    cluster.add_worker("healthy", 64)
+    cluster.advance_time(1)
+
+
+@pytest.mark.parametrize("worker_count", [1, 8])
+def test_blocked_writes_are_repeated_for_one_worker_and_then_after_each_win(tmp_path, worker_count):
+    block_writes(cluster := FakeCluster(tmp_path), worker_count)
+    cluster.advance_time(30)
+    assert len(cluster.list_running(worker_id="healthy")) == 4
+    for _ in range(10):
+        for start in cluster.list_running():
+            if start.worker_id not in cluster.slow_writer_ids:
+                cluster.finish_attempt(start)
+        cluster.advance_time(0.5)
+    assert cluster.get_status().state == "committed"
+
+
+def test_blocked_writes_are_all_retried_once_the_mounts_fail(tmp_path):
+    block_writes(cluster := FakeCluster(tmp_path), 8)
+    cluster.unhealthy_reasons = dict.fromkeys(cluster.slow_writer_ids, "a read has not returned")
+    cluster.slow_writer_ids.clear()
+    cluster.advance_time(0.5)
+    assert len(cluster.list_running(worker_id="healthy")) == 32
+
+
+def test_idle_slots_enlarge_the_budget_of_repeated_writes(tmp_path):
+    cluster, task_ids = FakeCluster(tmp_path), {}
+
+    def get_sync_seconds(start: StartAttempt, count: int) -> float:
+        if "idle" not in cluster.slot_counts:
+            cluster.add_worker("idle", 300)
+        index = task_ids.setdefault(get_task_id(start), len(task_ids))
+        return 1 if count or not 50 <= index < 57 else 100 if index >= 53 else 3  # The first three duplicates lose.
+
+    started_at = cluster.now
+    run_writes(cluster, get_sync_seconds)
+    assert cluster.now - started_at <= 7

@@ -290,6 +290,8 @@ class Worker:
             }
             progress |= dict.fromkeys(self._syncing_ids & progress.keys(), 1.0)
             heartbeat = events.HeartbeatReceived(self.worker_id, progress, "mount hangs" if is_unhealthy else None)
+            if now < self._world.slow_probes_end_at and len(self._syncing_ids & progress.keys()) > 1:
+                heartbeat = replace(heartbeat, unhealthy_reason="a write hangs", has_only_slow_writes=True)
             if self._world.has_backlog:
                 heartbeat = replace(heartbeat, start_order_count=self.connection.start_order_count, sent_at=now)
             self.connection.send_event(heartbeat)

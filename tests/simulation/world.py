@@ -53,6 +53,8 @@ class World:
         """Every other stage calls a function that needs a unit of a resource."""
         self.has_slow_writes = False
         """Attempts often wait in fsync for seconds, and report it."""
+        self.slow_probes_end_at = self.kernel.now + 20
+        """Until then, a worker with several such attempts reports that its write probe is overdue."""
         self.has_groups = False
         self.has_recursion = False
         self.has_backlog = False

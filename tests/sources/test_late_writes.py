@@ -201,3 +201,24 @@ def test_resumed_job_reads_an_output_again_that_was_restored_after_a_failed_chec
     job.resume()
     cluster.run_job(job)
     assert read_rows("FROM 'output/*.parquet'") == expected_rows
+
+
+def run_failing_fetch(cluster: RecordingCluster) -> None:
+    script = SCRIPT.replace(QUERY, f"SELECT id, ('x' || text)::INTEGER AS number {QUERY}")
+    with pytest.raises(PermanentTaskError, match="Could not convert"):
+        cluster.run_job(cluster.submit_request(JobRequest(script, JobSettings(late_materialization="on"))))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_job_that_fails_before_its_check_retains_its_run(monkeypatch, seed):
+    monkeypatch.setattr(late_writes, "REPORT_SECONDS", 60)
+    run_failing_fetch(cluster := RecordingCluster(seed))
+    assert cluster.observations["CheckTask"] and cluster.observations["PublishRun"]
+
+
+def test_failing_job_retains_no_run_whose_check_fails(monkeypatch):
+    monkeypatch.setattr(late_writes, "REPORT_SECONDS", 60)
+    cluster = RecordingCluster()
+    cluster.before_attempt = lambda task: isinstance(task, CheckTask) and os.utime("pages/0.parquet", (1, 1))
+    run_failing_fetch(cluster)
+    assert cluster.observations["CheckTask"] and not cluster.observations["PublishRun"]

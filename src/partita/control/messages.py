@@ -67,6 +67,7 @@ class Heartbeat(Record, frozen=True, tag=True):
     """The StartOrder messages that the worker has received on this connection."""
     sent_at: float = 0.0
     """On the worker's monotonic clock."""
+    has_only_slow_writes: bool = False
 
 
 class AttemptReport(Record, frozen=True, tag=True):

@@ -25,6 +25,11 @@ class TimedCall:
         self._error: str | None = None
         self._started_at: float | None = None
 
+    @property
+    def is_only_overdue(self) -> bool:
+        """Whether the running call is overdue, and its predecessor did not fail."""
+        return self._error is None and self.get_problem() is not None
+
     def get_problem(self) -> str | None:
         if self._started_at is not None and time.monotonic() - self._started_at > self._timeout_seconds:
             return f"{self._description} has not returned for over {self._timeout_seconds:.0f} s"

@@ -1,6 +1,7 @@
 """The resources, file names and counters of one task attempt."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -63,7 +64,7 @@ class TaskContext:
     report_input_consumed: Callable[[], object] = bool
     """Called once only the writes, checks and commit of the result remain."""
     is_syncing: bool = field(default=False, init=False)
-    """Every byte of the output files is written, and the attempt waits for their fsync and verification."""
+    """Every byte of the output or exchange files is written, and the attempt waits for their fsync and verification."""
     last_read_path: str | None = field(default=None, init=False)
     """The Parquet file that was decoded last, and so is the first suspect after an error."""
     read_times: dict[str, float] = field(default_factory=dict, init=False)
@@ -86,6 +87,14 @@ class TaskContext:
         if not self.counters.expected_progress_bytes:
             return 0.0
         return limit_progress(self.counters.progress_bytes / self.counters.expected_progress_bytes)
+
+    @contextmanager
+    def report_syncing(self) -> Iterator[None]:
+        self.is_syncing = True
+        try:
+            yield
+        finally:
+            self.is_syncing = False
 
     def allocate_file_path(self, suffix: str, prefix: str = "") -> str:
         """Returns a new path relative to job_directory, such as "PREFIX-0.parquet", and counts the file as created.

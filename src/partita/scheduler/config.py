@@ -36,6 +36,8 @@ class SchedulerConfig(Record, frozen=True):
     max_backoff_seconds: float = 5.0
     max_task_failures: int = 6
     max_task_input_failures: int = 3
+    max_failure_delay_seconds: float = 10.0
+    """Once its checks are due, a job with a failed task has this long to publish the runs of its complete scans."""
     max_task_worker_losses: int = 6
     """If the losses of other workers cannot explain them."""
     max_explained_worker_losses: int = 30

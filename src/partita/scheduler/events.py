@@ -85,6 +85,8 @@ class HeartbeatReceived(Event, frozen=True):
     """How many StartAttempt commands since WorkerJoined the worker had received. progress cannot list a later one."""
     sent_at: float | None = None
     """On the worker's clock, which has an unknown offset."""
+    has_only_slow_writes: bool = False
+    """unhealthy_reason is an overdue write probe, which saturated storage causes on all workers."""
 
 
 class ClusterChanged(Event, frozen=True):

@@ -40,6 +40,14 @@ class RetentionManager:
                 command = PublishRun(self._job_id, scan, stage.selection, *results, self._table_path, max_bytes)
                 self._requests.issue(command, self._context.now)
 
+    def estimate_publication_delay(self) -> float | None:
+        """The seconds that the checks of complete scans are delayed, or None if all their runs are published."""
+        delays = [0.0] if self._requests.is_pending(PublishRun) else []
+        for stage in self._graph.retained_stages.values():
+            if stage.published_result is None and (result := stage.scan_set.result):
+                delays.append(max((check.delay_seconds for check in result.pending_checks), default=0.0))
+        return max(delays, default=None)
+
     def record_lost_files(self, paths: Collection[str]) -> None:
         for stage in self._graph.retained_stages.values():
             stage.lost_paths.update(path for path in paths if path in stage.file_sizes)

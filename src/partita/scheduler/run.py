@@ -65,6 +65,8 @@ class JobRun:
         self.phase: Literal["running", "reloading", "committing", "failing"] = "running"
         """After "reloading", the job is loaded again with other retained runs, or with its fallback plan."""
         self.error: JobError | None = None
+        self._delayed_error: JobError | None = None
+        self._failure_deadline = 0.0
         self.started_at = context.now
         self.first_started_at = context.now
         """Unlike started_at, it can precede a takeover or a reload."""
@@ -123,7 +125,7 @@ class JobRun:
 
     def adopt_attempts(self) -> None:
         for running in self._context.pool.list_attempts(self.spec.job_id):
-            is_healthy = self._context.pool.workers[running.worker_id].unhealthy_reason is None
+            is_healthy = not self._context.pool.workers[running.worker_id].has_mount_failure
             if running.task is None and is_healthy and running.attempt.submission_id == self.submission_id:
                 self.adopt_attempt(running)
         if queues := self._context.pool.job_queues.get(self.spec.job_id):
@@ -375,11 +377,25 @@ class JobRun:
         return Stall(self._worker_missing_since, now, reason)
 
     def fail(self, error: JobError) -> None:
-        self.error = self.error or error
+        self.error = self.error or self._delayed_error or error
+
+    def _fail_after_publication(self, error: JobError) -> None:
+        """Other jobs may wait for the run of a complete scan, and would repeat the scan if its check never ran."""
+        if (delay_seconds := self.retention.estimate_publication_delay()) is None:
+            self.fail(error)
+        elif self._delayed_error is None:
+            self._delayed_error, self.graph.is_halted = error, True
+            self._failure_deadline = self._context.now + delay_seconds + self._context.config.max_failure_delay_seconds
+            self.stop_attempts(task for task in self.running_tasks.values() if not task.task_set.may_complete_run)
 
     def advance(self) -> None:
         """Start the next step of each set that has changed, and release the files that are no longer needed."""
         graph = self.graph
+        if self._delayed_error and (
+            self.retention.estimate_publication_delay() is None or self._context.now >= self._failure_deadline
+        ):
+            self.fail(self._delayed_error)
+            return
         if graph.integrity_error is not None:
             self.fail(JobError(str(graph.integrity_error)))
             return
@@ -454,7 +470,8 @@ class JobRun:
                 stage = self.graph.plan.stages[task.task_set.plan_index] if task.task_set.kind == "query" else None
                 if stage and stage.statement_labels:
                     message = f"in {' or '.join(stage.statement_labels)}: {message}"
-                self.fail(JobError(message, task.task_id, worker_id, log))
+                fail_job = self.fail if task.task_set.may_complete_run else self._fail_after_publication
+                fail_job(JobError(message, task.task_id, worker_id, log))
 
     def _find_unfinished_task(self, task_id: str, generation: int) -> TaskState | None:
         task = self.graph.tasks.get(task_id)

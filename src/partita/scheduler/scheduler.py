@@ -272,8 +272,9 @@ class Scheduler:
             return
         self._pool.record_message(worker, now)
         worker.record_heartbeat(now if event.sent_at is None else event.sent_at, now)
-        has_health_changed = (worker.unhealthy_reason is None) != (event.unhealthy_reason is None)
-        worker.unhealthy_reason = event.unhealthy_reason
+        previous_health = worker.unhealthy_reason is None, worker.has_mount_failure
+        worker.unhealthy_reason, worker.has_only_slow_writes = event.unhealthy_reason, event.has_only_slow_writes
+        has_health_changed = previous_health != (worker.unhealthy_reason is None, worker.has_mount_failure)
         if has_health_changed:
             self._pool.update_worker(worker)
         if event.progress.keys() - worker.attempts.keys():
@@ -293,7 +294,7 @@ class Scheduler:
             if (is_absent or has_health_changed) and (run := self._find_run(running.attempt)) is not None:
                 # An unhealthy worker's attempt is not stopped: after a short outage it may still finish first.
                 # Saturated storage delays the health probe too, so a wait in fsync stays subject to the budgets.
-                if is_absent or (event.unhealthy_reason is not None and not running.is_syncing):
+                if is_absent or (worker.has_mount_failure and not running.is_syncing):
                     run.abandon_attempt(running)
                 else:
                     run.adopt_attempt(running)
@@ -448,7 +449,7 @@ class Scheduler:
         running = queued.running
         running.started_at = running.reported_at = running.progressed_at = self._context.now
         self._pool.add_attempt(worker, running)
-        if (run := self._find_run(running.attempt)) and run.is_dispatching and worker.unhealthy_reason is None:
+        if (run := self._find_run(running.attempt)) and run.is_dispatching and not worker.has_mount_failure:
             run.adopt_attempt(running)
         queued.release_task()
         if running.task is None and queued.is_recalled:

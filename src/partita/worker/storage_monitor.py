@@ -24,6 +24,9 @@ class StorageMonitor:
     def get_unhealthy_reason(self) -> str | None:
         return self._read.get_problem() or self.write_probe.get_problem()
 
+    def has_only_slow_writes(self) -> bool:
+        return self._read.get_problem() is None and self.write_probe.is_only_overdue
+
     async def refresh_epoch(self) -> None:
         """Takes as long as the mount hangs. After an error the last known epoch stays."""
         await self._read.run()

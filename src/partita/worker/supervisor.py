@@ -332,9 +332,16 @@ class Supervisor:
         while self._is_needed(link):
             progress, blocked_attempts = self._pool.get_progress(), self._pool.blocked_reads.list_attempts()
             unhealthy_reason, stalls = self._monitor.get_unhealthy_reason(), self._pool.find_stalls()
+            has_only_slow_writes = self._monitor.has_only_slow_writes()
             channel.send_message(
                 Heartbeat(
-                    progress, unhealthy_reason, blocked_attempts, stalls, link.start_order_count, time.monotonic()
+                    progress,
+                    unhealthy_reason,
+                    blocked_attempts,
+                    stalls,
+                    link.start_order_count,
+                    time.monotonic(),
+                    has_only_slow_writes,
                 )
             )
             await asyncio.sleep(HEARTBEAT_SECONDS)

@@ -77,7 +77,8 @@ def write_sorted_rows(
             rows = next(sorted_rows, None)
         file = blocks.finish(path)
         if isinstance(output, DurableFileWriter):
-            output.finish(_MIN_SERVER_RESTART_SECONDS)
+            with context.report_syncing():
+                output.finish(_MIN_SERVER_RESTART_SECONDS)
     context.counters.shuffle_write_bytes += file.size_bytes
     return TaskResult(exchange_file=file, histogram=histogram.build_histogram())
 

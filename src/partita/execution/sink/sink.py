@@ -82,11 +82,8 @@ def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -
             written_rows.append((request.partition_directory, request.rows))
             if len(unfinished) == _MAX_UNFINISHED_FILE_COUNT:
                 files.append(unfinished.popleft().result())
-        context.is_syncing = True
-        try:
+        with context.report_syncing():
             files += [future.result() for future in unfinished]
-        finally:
-            context.is_syncing = False
     for output_file, (directory, rows) in zip(files, written_rows, strict=True):
         check_equal(f"the directory of {output_file.path} is", output_file.partition_directory, directory)
         if rows is not None:

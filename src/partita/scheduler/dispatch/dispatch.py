@@ -225,7 +225,8 @@ class Dispatcher:
         if task.attempts != straggler.attempts or task.wait_reason or not task.task_set.has_current_inputs:
             return False
         if straggler.is_rewrite:
-            return is_write_overdue(task, pool, now, self._context.config.min_speculation_seconds)
+            is_overdue = is_write_overdue(task, pool, now, self._context.config.min_speculation_seconds)
+            return is_overdue and not (straggler.is_urgent and would_block(run.spec.job_id, task, pool, now))
         has_budget = straggler.is_certain or has_duplicate_budget(task.task_set)
         return has_budget and not would_block(run.spec.job_id, task, pool, now)
 

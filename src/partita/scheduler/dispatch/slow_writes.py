@@ -1,4 +1,4 @@
-"""Repeats the last tasks of a set that wait in fsync, because a new file is placed on other storage servers.
+"""Repeats the tasks that wait for their writes, because a new file is placed on other storage servers.
 
 The set ends with its slowest task, so one duplicate for each gains nothing: some land on a slow server again. And on
 saturated storage every duplicate only adds load. So a few probe the storage, and each clear win permits several more
@@ -15,25 +15,35 @@ _MAX_ATTEMPT_COUNT = 8
 _MAX_UNFINISHED_SHARE = 0.5
 """Of one wave of tasks. With more, most servers are still busy."""
 _PROBE_SHARE = 0.01
-"""Of one wave of tasks: the duplicates that need no earlier win, for each doubling of an attempt's duration."""
+"""Of a wave or of the idle slots: the duplicates that need no earlier win, for each doubling of a task's duration."""
 _OVERDUE_FACTOR = 1.5
 _CLEAR_WIN_FACTOR = 2.0
 _CLEAR_WIN_REFUND = 4
 
 
+def is_write_blocked(task: TaskState, pool: WorkerPool) -> bool:
+    """Whether the write probes of all its workers are overdue, and an attempt has not reached its fsync."""
+    is_overdue = all(pool.workers[running.worker_id].has_only_slow_writes for running in task.attempts)
+    return is_overdue and not all(running.is_syncing for running in task.attempts)
+
+
 def is_write_overdue(task: TaskState, pool: WorkerPool, now: float, min_seconds: float) -> bool:
-    """Whether all attempts wait in fsync, a new one would probably end first, and the set's budget permits it."""
+    """Whether all attempts wait for writes, a new one would probably end first, and the set's budget permits it."""
     task_set, first, latest = task.task_set, task.attempts[0], task.attempts[-1]
-    if not all(running.is_syncing for running in task.attempts) or task.attempt_count >= _MAX_ATTEMPT_COUNT:
+    is_blocked = is_write_blocked(task, pool)
+    if not (is_blocked or all(item.is_syncing for item in task.attempts)) or task.attempt_count >= _MAX_ATTEMPT_COUNT:
         return False
     capacity = pool.get_group(task_set).get_capacity()
     wave_size = min(len(task_set.tasks), capacity.slot_count if capacity else 0)
+    probe_count = max(_PROBE_SHARE * max(wave_size, pool.count_free_slots()), 1)
+    if is_blocked:  # The cause may be one worker's mount, so the budget covers the attempts of one worker.
+        return task_set.statistics.rewrite_count < max(probe_count, pool.workers[first.worker_id].slot_count)
     if len(task_set.tasks) - task_set.committed_count > _MAX_UNFINISHED_SHARE * wave_size:
         return False
     totals, size_bytes = task_set.statistics, task.spec.size_bytes
     usual_seconds = max(totals.estimate_seconds(size_bytes) or 0.0, min_seconds)
     doubling_count = math.log2(max((now - first.started_at) / usual_seconds, 1))
-    if totals.rewrite_count >= max(_PROBE_SHARE * wave_size, 1) * (1 + doubling_count):
+    if totals.rewrite_count >= probe_count * (1 + doubling_count):
         return False
     expected_seconds = usual_seconds
     if totals.rewrite_timings:  # They ran on storage as it is now.

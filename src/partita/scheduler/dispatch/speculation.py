@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from partita.scheduler.config import SchedulerConfig
-from partita.scheduler.dispatch.slow_writes import is_write_overdue
+from partita.scheduler.dispatch.slow_writes import is_write_blocked, is_write_overdue
 from partita.scheduler.dispatch.workers import WorkerPool
 from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 
@@ -42,7 +42,7 @@ class Straggler(NamedTuple):
     is_certain: bool
     """Variation does not explain the delay, so the duplicate needs no budget."""
     is_rewrite: bool = False
-    """Its attempts wait in fsync. The rules and the budget of slow_writes.py apply instead."""
+    """Its attempts wait for writes. The rules and the budget of slow_writes.py apply instead."""
 
 
 def find_stragglers(
@@ -56,7 +56,8 @@ def find_stragglers(
         if not task_set.has_current_inputs or task.wait_reason:
             continue
         if is_write_overdue(task, pool, now, config.min_speculation_seconds):
-            stragglers.append(Straggler(task, task.attempts, is_urgent=False, is_certain=False, is_rewrite=True))
+            is_urgent = is_write_blocked(task, pool)
+            stragglers.append(Straggler(task, task.attempts, is_urgent, is_certain=False, is_rewrite=True))
             continue
         if len(task.attempts) >= MAX_CONCURRENT_ATTEMPTS:
             continue

@@ -58,6 +58,8 @@ class Worker:
     is_draining: bool = False
     is_unresponsive: bool = False
     unhealthy_reason: str | None = None
+    has_only_slow_writes: bool = False
+    """It is unhealthy and gets no new task, but its attempts are repeated only within the budget of slow_writes.py."""
     quarantine_reason: str | None = None
     quarantined_until: float = 0.0
     quarantine_seconds: float = 0.0
@@ -82,6 +84,10 @@ class Worker:
         if self.unhealthy_reason is not None:
             return "unhealthy"
         return "active" if self.quarantine_reason is None else "quarantined"
+
+    @property
+    def has_mount_failure(self) -> bool:
+        return self.unhealthy_reason is not None and not self.has_only_slow_writes
 
     @property
     def free_slot_count(self) -> int:

@@ -98,6 +98,8 @@ class JobGraph:
         """A recomputation has changed the files that the compaction tasks index, or has ended a recursion earlier."""
         self.has_loaded_tasks = False
         """An iteration got its tasks from a saved layout since the caller last reset this. Some may be running."""
+        self.is_halted = False
+        """The job is about to fail, so only the tasks that complete its retained runs may start."""
         self._sink_layout_digest = ""
         self.recovered_task_count = 0
         self.recomputed_task_count = 0
@@ -244,6 +246,8 @@ class JobGraph:
 
     def peek_ready_task(self, excluded_sets: Collection[TaskSet] = ()) -> TaskState | None:
         """Upstream sets come first, because more work waits for them."""
+        if self.is_halted:
+            excluded_sets = {*excluded_sets, *(item for item in self.task_sets if not item.may_complete_run)}
         if excluded_sets:
             tasks = (item.peek_ready_task() for _, item in sorted(self._ready_sets) if item not in excluded_sets)
             return next(filter(None, tasks), None)

@@ -60,11 +60,11 @@ class RunningAttempt:
     first_progress: tuple[float, float] | None = None
     """The time and value of the first report of any progress."""
     is_rewrite: bool = False
-    """It duplicates attempts that wait in fsync."""
+    """It duplicates attempts that wait for writes."""
 
     @property
     def is_syncing(self) -> bool:
-        """Whether it has waited for the fsync of its output files or its record since progressed_at."""
+        """Whether it has waited for the fsync of its files or its record since progressed_at."""
         return self.progress == 1 and not self.is_group
 
     @property
@@ -210,7 +210,7 @@ class SetStatistics:
     duplicate_count: int = 0
     """Speculative attempts that are running, or did not win clearly."""
     rewrite_count: int = 0
-    """The duplicates of attempts that waited in fsync, less the refunds for those that won. It can be negative."""
+    """The duplicates of attempts that waited for writes, less the refunds for those that won. It can be negative."""
     rewrite_timings: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT // 4))
     """Size and duration of the latest that won."""
     metrics: TaskMetrics = field(default_factory=TaskMetrics)
@@ -296,6 +296,11 @@ class TaskSet:
     @property
     def is_complete(self) -> bool:
         return self.result is not None
+
+    @property
+    def may_complete_run(self) -> bool:
+        """Whether the set is of a kind that can lie between a complete scan and the publication of its run."""
+        return self.kind in ("check", "merge")
 
     @property
     def next_layout_name(self) -> str:
