@@ -144,6 +144,14 @@ would also have passed a `sum` that turns an infinity into NaN.
 Seed 81502241 failed the value check: like `list_select`, `list_zip` pads with NULL structs that keep another row's fields. A join gave 5 of 30 rows.
 `clear_null_elements` now copies those members too. Of 55 expressions that can create a NULL struct, `list_resize` among them, only those with these functions or `list_where` hashed wrongly.
 
+## Before release 0.7.0
+
+Seed 140103823 lost a row with exit code 0. In `one_row LEFT JOIN pages`, the left side has no origin, so the row id was the right side's position, which is NULL
+without a match. The join that fetches stored rows by that id then dropped the row. Such an id is now a digest. No release had that join. The directed test failed
+with `--late-materialization on`, and passed with the default, whose costs chose another plan for it.
+
+Seeds 140100215 and 140102335 are the known issue of invalid casts in a table's query. Seeds 140100583 and 140102167 are intended refusals, which the fuzzer now recognizes.
+
 ## Rules and limits
 
 The details behind [fuzzing.md](../docs/internals/fuzzing.md), for format version 5.

@@ -272,7 +272,9 @@ def _reports_loss(message: str, query: Query) -> bool:
     if match := _ROUNDED_TEXT_INTEGER.search(message):
         return float(match[1]) != int(match[1]) and "CAST(#2 AS" not in query.sql
     if re.search('holds ".*, which would keep its quotes', message):
-        return "CAST(#3 AS" in query.sql
+        return "CAST(#3 AS" in query.sql or query.sql.startswith("FROM read_json")
+    if "the backslashes of its quoted values are all doubled" in message:
+        return '"escape"' not in query.sql
     if re.search(r"holds -?\d.*, which would be ordered as text", message):
         return "ORDER BY" in query.sql
     if _CSV_REFUSAL.search(message):

@@ -357,3 +357,12 @@ def test_broadcast_is_joined_before_the_fetch_if_many_tasks_would_read_it(
     plan = run_query(query, data_directory, tmp_path, JobSettings(bucket_count=3, broadcast_limit_bytes=1 << 20))
     (fetch_stage,) = (stage for stage in plan.stages if any(isinstance(item, FetchInput) for item in stage.inputs))
     assert (len(fetch_stage.inputs) == 2) == joins_after_fetch
+
+
+@pytest.mark.parametrize("condition", ["last_name = ''", "last_name < host", "last_name > host"])
+@pytest.mark.parametrize("columns", ["*", "last_name, text", "last_name, upper(text) AS upper_text"])
+def test_single_row_survives_a_left_join_without_a_match(
+    condition: str, columns: str, data_directory: Path, tmp_path: Path
+) -> None:
+    query = f"SELECT {columns} FROM (SELECT 'z' || max(name) AS last_name FROM hosts) LEFT JOIN pages ON {condition}"
+    run_query(query, data_directory, tmp_path, JobSettings(late_materialization="on"))

@@ -39,7 +39,7 @@ def add_position(operator: op.Operator, context: PlanContext) -> tuple[op.Operat
 
 
 def add_row_id(operator: op.Operator, context: PlanContext) -> tuple[op.Operator, Attribute]:
-    """Returns operator with an attribute that differs between any two of its rows."""
+    """Returns operator with an attribute that is never NULL, and differs between any two of its rows."""
     operator, attributes = _OriginTracer(context, must_be_unique=True).trace_origin(operator)
     if [attribute.name for attribute in attributes] == [POSITION_COLUMN]:
         return operator, attributes[0]
@@ -130,7 +130,8 @@ class _OriginTracer:
                 right, right_origin = operator.right, tuple[Attribute, ...]()
                 if operator.kind == "full" or not is_lookup_join(operator):
                     right, right_origin = self.trace_origin(right)
-                if operator.kind == "full":  # A NULL group key must differ from the NULL of an unmatched row.
+                # An unmatched row has a NULL origin. That must differ from a NULL group key, and must not be the row id.
+                if operator.kind == "full" or (operator.kind == "left" and right_origin and not left_origin):
                     left, left_id = _add_digest(left, left_origin, self.context)
                     left_origin = (left_id,)
                 return replace(operator, left=left, right=right), left_origin + right_origin
