@@ -130,7 +130,7 @@ class _OriginTracer:
                 right, right_origin = operator.right, tuple[Attribute, ...]()
                 if operator.kind == "full" or not is_lookup_join(operator):
                     right, right_origin = self.trace_origin(right)
-                # An unmatched row has a NULL origin. That must differ from a NULL group key, and must not be the row id.
+                # An unmatched row has a NULL origin. It must differ from a NULL group key, and not be the row id.
                 if operator.kind == "full" or (operator.kind == "left" and right_origin and not left_origin):
                     left, left_id = _add_digest(left, left_origin, self.context)
                     left_origin = (left_id,)
