@@ -33,5 +33,7 @@ The web interface's list, and one check by each new driver, still read every job
 ## Directories that every member can write
 
 A day's directory was first created by `mkdir` and then shared by `chmod`. A submitter with umask 022 who was killed between the two left it unwritable for the
-group, so no other user could submit a job that day. For `job-index/` and `uncollected/` it lasted for ever. Each directory is now prepared in `scratch/` and renamed into place.
+group, so no other user could submit a job that day. For `job-index/` and `uncollected/` it lasted for ever. On shared storage, each directory is now prepared in `scratch/` and renamed into place.
 It holds a placeholder file, because a rename would replace an empty directory to which another submission is about to add its entry.
+The first version removed its private directory after a failed rename. The simulator (seed 353) showed that a resent rename fails too, and that a cached entry
+of the old name then led the removal into the live index. `gc` now removes it.

@@ -52,6 +52,7 @@ class FaultyStorage:
     """Like a kernel client, it resolves the parent directories first and applies the operation some time later."""
 
     shared_group_id = None
+    shares_new_entries = False
 
     def __init__(self, service: FileService, process: Process) -> None:
         self.mount = MountState()

@@ -95,6 +95,10 @@ class FileTree(Protocol):
 class Storage(FileTree, Protocol):
     """A file system, whose root is the storage directory."""
 
+    @property
+    def shares_new_entries(self) -> bool:
+        """Whether a chmod or chown follows each creation, so that other users can write the entry."""
+
     def is_writable(self, path: str) -> bool:
         """Return whether this process may create an entry in the directory."""
 

@@ -13,7 +13,6 @@ from typing import NamedTuple
 from partita.model.errors import PartitaError
 from partita.model.job import JobSpec
 from partita.storage import layout
-from partita.storage.cleanup import remove_tree
 from partita.storage.commit_tickets import generate_private_directory
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -21,8 +20,6 @@ from partita.storage.job_store import JobStore
 _QUEUE_DIRECTORY = f"{layout.JOB_INDEX_DIRECTORY}/uncollected"
 _COMPLETE_PATH = f"{layout.JOB_INDEX_DIRECTORY}/complete"
 """Exists once the jobs of earlier releases have entries too."""
-_PLACEHOLDER_NAME = "placeholder"
-"""Is in each directory, because a rename would replace an empty one."""
 _NAME_PATTERN = re.compile(r"([0-9]{1,17})-(query|write|overwrite)-([A-Za-z0-9][A-Za-z0-9_.:+-]{0,127})")
 
 
@@ -114,18 +111,25 @@ def postpone_entry(storage: Storage, entry: IndexEntry) -> None:
 
 
 def _create_directory(storage: Storage, path: str) -> None:
+    with storage.open_directory("") as root:
+        root.get_info(layout.JOBS_DIRECTORY)  # Raises if the file system is not mounted.
+        for directory_path, parent_path in ((layout.JOB_INDEX_DIRECTORY, ""), (path, layout.JOB_INDEX_DIRECTORY)):
+            if not storage.shares_new_entries:
+                root.create_directory(directory_path)
+            elif not is_present(root, directory_path):
+                _create_shared_directory(storage, directory_path)
+            root.sync_directory(parent_path)
+
+
+def _create_shared_directory(storage: Storage, path: str) -> None:
     """By a rename: after a crash between mkdir and chmod, no other user could add an entry, and so submit a job."""
-    for directory_path, parent_path in ((layout.JOB_INDEX_DIRECTORY, ""), (path, layout.JOB_INDEX_DIRECTORY)):
-        if not is_present(storage, directory_path):
-            storage.create_directory(private_path := generate_private_directory(storage))
-            storage.create_empty_file(f"{private_path}/{_PLACEHOLDER_NAME}")
-            try:
-                storage.rename(private_path, directory_path)
-            except OSError:
-                remove_tree(storage, private_path)
-                if not is_present(storage, directory_path):
-                    raise
-        storage.sync_directory(parent_path)
+    storage.create_directory(private_path := generate_private_directory(storage))
+    storage.create_empty_file(f"{private_path}/placeholder")  # Another rename would replace an empty directory.
+    try:
+        storage.rename(private_path, path)
+    except OSError:  # private_path is left to gc: after a resent rename, a cached entry leads to the index.
+        if not is_present(storage, path):
+            raise
 
 
 def _list_entries(storage: Storage, path: str) -> list[IndexEntry]:

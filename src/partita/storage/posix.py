@@ -71,6 +71,10 @@ class PosixStorage:
     def shared_group_id(self) -> int | None:
         return self._writers.shared_group_id
 
+    @property
+    def shares_new_entries(self) -> bool:
+        return self._writers.shared_group_id is not None or self._writers.needs_owner_change
+
     @cached_property
     def _writers(self) -> StorageWriters:
         return StorageWriters.read_from_directory(self.directory)
@@ -159,7 +163,7 @@ class PosixStorage:
             mode |= stat.S_ISVTX  # Marks a job's directory for check_publishable. It restricts no sole writer.
         with suppress(FileExistsError):
             self._call(os.mkdir, path, mode)
-        if self._root.shared_group_id is not None or self._root._writers.needs_owner_change:
+        if self._root.shares_new_entries:
             with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
                 self._share_entry(path, descriptor, stat.S_IRWXG & ~umask | stat.S_ISGID)
 
