@@ -125,4 +125,4 @@ into one struct, or use `arg_max_null`. For a wide key, the planner assumes that
 `off` is faster. A join whose key is the wide column exchanges it; a join on its `md5` does not.
 
 The plan checker verifies that every position comes from a scan of the fetched source and cannot be NULL. The fetch
-fails the job if a file has changed since its snapshot. [Performance](../docs/performance.md) has the timings.
+fails the job if a file has changed since its snapshot. [The earlier figures](earlier-measurements.md) have the timings.

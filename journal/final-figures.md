@@ -1,70 +1,51 @@
-# The figures of 0.5.0 against their targets
+# The figures of 0.7.0 against their targets
 
-[Performance](../docs/performance.md) has the runs, all of 89de69d. Later commits fix the audits' findings in CSV and JSON inputs,
-variables, retries, migration and `list_zip`.
+Every run behind [the performance page](../docs/performance.md). The figures of 0.5.0 are [elsewhere](earlier-measurements.md).
 
-## Beside earlier versions
+## Method
 
-| The main job, in the same three rounds as the peers | Seconds | CPU seconds |
-|---|---|---|
-| 89de69d | 13.3, 13.2, 12.5 | 91, 89, 85 |
-| 1604760 | 10.4, 12.6, 11.2 | 72, 85, 76 |
-| 408e014 | 11.4, 12.1, 9.6 | 76, 85, 64 |
-| e8b799e | 36.4, 42.2, 30.4 | 153, 177, 123 |
+Each series ran on a fresh virtual machine with 32 AMD EPYC cores and 128 GiB that ran nothing else, although its host had other tenants.
+The systems of a series alternated, each after a `sync`, on pinned cores and with a warm page cache. All wrote zstd level 1, and every output had
+DuckDB's row count and sum of row hashes. Each version of Partita had its own `make install`. 707dfd4 is 0.6.0, and e8b799e the baseline.
 
-That looked like a regression of 17%, but minutes lay between the versions' runs, and the codec alone varied by 25%. Back to back
-on a busy machine, 89de69d took 11.3, 13.3 and 11.9 s, and 1604760 took 11.4, 13.7 and 15.1. Ten pairs on a machine that ran nothing
-else gave medians of 9.54 s (8.89 to 10.29) for 21eac86 and 9.24 s (8.48 to 9.79) for 408e014. The new version was slower in eight
-pairs, so **"no slower than 408e014" is missed by about 3%.** About 0.25 s of it lies outside the job's own duration, and was not profiled.
+The crawl is `generate_crawl.py --files 50 --rows-per-file 54000 --hot-fraction 0.02`, of 4.9 GB, with a new seed for each machine.
 
-## Thirty jobs
+## Before the last changes: 157ad1aa
 
-Each cell has the jobs that meet the target, of ten, and then the median. Three series shared the disk, which costs only Partita
-an fsync. Two held-out jobs ran again later, with speedups of 1.45 and 1.34 instead of 1.51 and 1.17.
+| Series, 8 cores | System | Wall seconds | CPU seconds | Final `sync`, s |
+|---|---|---|---|---|
+| Seed 7101 | 157ad1aa | 9.57, 9.76, 9.60 | 67, 69, 67 | 0 |
+| | 707dfd4 | 9.57, 10.01, 9.49 | 66, 70, 66 | 0 |
+| | zstd alone | | 37, 39, 38 | |
+| Seed 7102 | 157ad1aa | 8.65, 8.40, 8.61 | 57, 58, 61 | 0 |
+| | e8b799e | 24.93, 26.28, 24.00 | 114, 115, 115 | 0 |
+| | Spark, tuned | 35.92, 33.27, 36.41 | 188, 175, 191 | 0.47, 0.95, 1.01 |
+| | smallpond, tuned | 40.23, 29.45, 41.50 | 181, 163, 167 | 0.43, 0.84, 0.45 |
+| Seed 7103, `--url-space-factor 100`: 88% survive | 157ad1aa | 9.80, 9.82, 9.88 | 70, 71, 72 | 0 |
+| | DuckDB | 12.13, 12.59, 13.29 | 87, 90, 96 | 0 |
+| | Two passes | 10.38, 9.90, 10.48 | 73, 70, 74 | 0 |
+| Seed 7104, `--corpus` with 24 MB of Linux's documentation: 4.4 GB | 157ad1aa | 7.93, 8.18, 8.48 | 57, 58, 59 | 0 |
+| | DuckDB | 9.82, 10.03, 9.66 | 70, 72, 69 | 0 |
+| | Two passes | 7.87, 8.21, 7.56 | 56, 58, 54 | 0 |
+| 16 files of seed 7102 as JSONL.gz | 157ad1aa | 8.20, 8.65, 8.92 | | |
+| | DuckDB | 16.20, 16.79, 17.94 | | |
 
-| Jobs | 1.25 times DuckDB; median 1.6 | Refresh 6 times as fast | 10 times fewer bytes | First night within 1.1 | Estimate within 2 |
-|---|---|---|---|---|---|
-| Crawl | 3; 1.23 | 5; 6.5 | 10; 22.6 | 8; 1.01 | 10 |
-| Web | 6; 1.41 | 0; 4.3 | 8; 15.3 | 7; 1.06 | 10 |
-| Held out | 4; 1.09 | 1; 3.6 | 5; 10.9 | 6; 1.07 | 10 |
+The same job on the same machine took 9.6 s in the first series and 8.3 s five minutes later, so only alternating runs compare.
 
-The held-out jobs first ran after the last commit for speed. They do worse than the
-jobs that we had seen, and were not profiled. [Full runs](full-run-speed.md) and [refreshes](refresh-speed.md) have the profiles and
-options for the others. Five of the eleven shapes reach 1.25, with a median of 1.24. The checks cost 4.5% against a limit of 3% ([profile](row-ledger.md)).
+One run of each peer's settings on seed 7101 chose the tuned ones for all later series. Spark's and smallpond's default settings were not tried again.
 
-## 50 workers
+| Wall seconds | 8 cores: default | Tuned | 32 cores: default | Tuned |
+|---|---|---|---|---|
+| 157ad1aa | 8.26 | | 4.49 | |
+| 707dfd4 | | | 5.18 | |
+| DuckDB | Slower; not recorded | 10.01 | 6.06 | 5.17 |
+| Two passes | Slower; not recorded | 8.01 | 4.72 | 3.65 |
+| Sail | 20.36 | 12.71 | 15.21 | 5.81 |
+| Polars | 16.43 | 14.59 | 8.17 | 6.97 |
 
-| Target | Measured | |
-|---|---|---|
-| A refresh is 7 times as fast | 5.0, 7.4, 5.8 | **Missed** |
-| At most 10 s more with kills | 11.8 s against a median of 13.7; one run | Met |
-| A refresh of 600,000 files in 40 s | 34.3, 27.9, 28.2 | Met |
-| The next full run within 1.1 times the copy | 1.05; without state 1.06 | Met |
-| A first run within 1.1 times the copy | 1.17 to Parquet and 1.22 to a table, which both write state; one run each | **Missed** |
-| Five jobs in 1.9 times one | 1.97, on 8% more input than that one job | **Missed** as measured |
-| They read 1.5 times the input; 2 if 15 s apart | 1.43 and 1.49; 1.35 | Met |
-| A slow chunkserver costs 1.3 times | 1.17, 1.08; the copy 1.16 | Met |
-| 600,000 files in half of 409 s; first task in 15 s | 219 s, on machines whose copy is a third slower than for the 409; 5.2 s | **Missed**; met |
-| 3 opens per file, and 1.2 on the next night | 3.06, including exchanges; 1.05 | Just **missed**; met |
-
-The refresh of 10.8 s spent 2.0 s before its first task, 2.0 on snapshots and scans, 3.2 in the core, 3.0 in the fetch and 0.6 on
-the commit. Its tasks used 170 CPU seconds of 2,160, so round trips still bind. The two slower nights started their first tasks after
-5.2 and 3.1 s. The first run of 600,000 files opens each in three stages, of 50, 60 and 83 s. Five jobs move 343 GB through the
-workers' interfaces at 1.9 GB/s, where the copy moves 2.4 GB/s.
-
-**My mistake:** the series kept last night's table, and MooseFS frees truncated chunks at only about 1.4 GB/s. Storage filled up
-during the first run of five jobs. Four of them waited, and committed exact outputs once I had freed space. The second run came within
-12 GB of that. The budget then allowed no third run of either five jobs or the slow chunkserver, and no second of the staggered jobs.
-
-The refitted model gives night 30 14.0 minutes on disks instead of 14.6. It underestimates the held-out refreshes by 25 to 37%, which
-is more than its margin to 15 minutes. Nights 26 to 30 average 16.7.
-
-## Campaigns
-
-All on 21eac86, from seed 80,000,000 in steps of 100,000; one sixteenth of the nights and schedules ran on 371dd7e.
-
-| Campaign | Result |
-|---|---|
-| 50,000 fuzzed queries | No wrong row. 48,173 matched, 1,663 were refused, and 28 were DuckDB's faults. One failed its value check, which exposed [the padding of `list_zip`](catalog-fuzzing.md). |
-| 2,000 sequences of nights | No wrong row. Seed 80200102 failed on [the note of a rewrite](stale-rows.md). |
-| 56,000 job, 38,400 table and 5,600 state schedules | No violation |
+| Delta table, seed 7101 | First night | Refresh | Byte ratio |
+|---|---|---|---|
+| 8 cores, 157ad1aa | 8.97, 8.74, 8.60 | 1.54, 1.65, 1.47 | 23.7 |
+| 8 cores, 707dfd4 | 9.12, 9.19, 9.01 | 1.61, 1.86, 1.55 | 23.0 |
+| 32 cores, 157ad1aa | 4.10, 4.32, 4.56 | 1.36, 1.37, 1.50 | 16.4 |
+| 32 cores, 707dfd4 | 4.97, 5.51, 5.63 | 1.41, 1.65, 1.56 | 15.8 |

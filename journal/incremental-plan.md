@@ -103,7 +103,7 @@ the core and 0.65 in the fetch, which gets five tasks because the new file has f
 
 ## Twenty jobs on an idle machine
 
-Commit 3d78680, with the method and columns of [the performance page](../docs/performance.md#nightly-jobs). Each of three
+Commit 3d78680, with the method and columns of [the performance page](earlier-measurements.md#nightly-jobs). Each of three
 rounds ran 0.4.0 (11.7, 9.4, 9.0 s), the same local command on this commit (10.3, 9.6, 9.2 s), `clean` alone, and then a third
 of each corpus's jobs. The corpora ran concurrently to save time, on cores 8-15 and 24-31. Only Partita fsyncs its
 output, so the shared disk may cost it more than DuckDB; that was not measured. DuckDB ran only with `parallel-output`.

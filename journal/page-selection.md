@@ -25,7 +25,7 @@ whole, because confirming them would mean decompressing those pages.
 
 ## Bytes
 
-[The figures](../docs/performance.md#scattered-rows) come from `benchmarks.sparse_fetch`. I guessed that the requested bytes
+[The figures](earlier-measurements.md#scattered-rows) come from `benchmarks.sparse_fetch`. I guessed that the requested bytes
 would be the delivered ones. They were not:
 
 | Cause | Delivered over page bytes | Fix | After it |

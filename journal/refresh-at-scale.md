@@ -14,7 +14,7 @@ invented results never rewrote a table file. The first run to night 30 missed th
 | Model, minutes on disks; on NVMe | 19.1; 6.6 | 14.5, 14.6; 3.7, 3.8 |
 
 Night 2 made 1.60 million opens in both, and the model gives it 15.0 and 14.9 minutes on disks, and 3.4 on NVMe. The runs are of
-8a746d2 and 44f550d. [Performance](../docs/performance.md#capacity-model) has the second. [Compaction nights still miss](#what-still-misses).
+8a746d2 and 44f550d. [The earlier figures](earlier-measurements.md#capacity-model) have the second. [Compaction nights still miss](#what-still-misses).
 
 ## Reaching night 30
 

@@ -177,4 +177,4 @@ first task checks the decoding of a file whose footer exceeds 16 MiB, and a task
 
 A mismatch suggests more wrong values outside the sample. So the executor itself records the job's failure, no task is
 retried, and the job cannot be resumed.
-[Performance](../docs/performance.md#the-row-ledger) has the cost.
+[The earlier figures](earlier-measurements.md#the-row-ledger) have the cost.

@@ -26,7 +26,7 @@ Not built: skipping the wholly deleted row groups of a rewritten file would save
 
 ## Figures that fall short
 
-[Performance](../docs/performance.md#sixty-nights) has the measurements.
+[The earlier figures](earlier-measurements.md#sixty-nights) have the measurements.
 
 - **My first workload removed a random 2% of the blocklist every fourth night, and averaged 0.163** (0.4 GB, limits of 20% to
   45%). About 160 added rows then read half of the input, because the generator's pages have 1,024 rows. The default became
