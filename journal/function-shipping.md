@@ -171,3 +171,4 @@ and the state before either call no longer exists. `x = math.log(2)` and `x = lo
 | Treat every discarded native call as a setter | Refused 3 of 8 ordinary programs that work now (`table.sort()`, `table.fill(7)`, `time.sleep(0)`), and by construction sees neither `getattr` nor a kept result. |
 | Call the function on probe rows in both processes | Not built. Invented arguments can reach a paid API or a file, the call loads models in the submitter, and equal results on probes prove nothing about other rows. |
 | Delete the rules by name | Not done: `socket.setdefaulttimeout` and `set*` methods would give wrong rows again. They only ever refuse. |
+| Resolve `getattr` with a constant name | Not built. It would pass one expected failure and miss the next spelling, so it is one more rule by name. |

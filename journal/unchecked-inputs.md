@@ -12,11 +12,31 @@ Two inputs gave DuckDB's wrong rows with exit code 0. Each had an expected-failu
 | Compare every excluded file while planning | Exact, but one machine would read all excluded CSV and JSON files for each plan. Not built. |
 | Append the excluded files to the plan as a source that no stage scans | Chosen. Its field usage has only the keys. The snapshot tasks, the file catalog and the commit's wait for all task sets apply unchanged. |
 
-The schema of the call decides whether a key is stored. A check of the other keys would open every excluded file of every hive data set. So a file
-that stores a column which the schema lacks is compared only if the job reads it, which CSV had missed. Files that a key which is not stored excludes are never opened.
-
 One of 1,000 Parquet partitions (5 million rows), local run with 4 slots on a shared machine, alternating: 1.0, 1.2 and 1.1 s at 707dfd4, which compares
 nothing, and 1.7, 1.8 and 1.7 s now. The catalog's gain on a cluster was not measured.
+
+### If the schema lacks the column
+
+At first the call's schema decided whether a key is stored, which missed a column that only an excluded file has. Now every excluded file
+is checked. The ordinary checks could not serve: they fail on a file that a crawler is still writing, and read all of a CSV file. So such a source
+has one check, `check_stored_keys`, and one defect. It demands no listed version, and is not part of the job's fingerprint. A file that is damaged, growing,
+missing or denied is ignored and stays out of the catalog. A key that the schema stores still does not matter in a file that other keys exclude.
+
+One of 300 directories, local run with 4 slots and so without a catalog, page cache warm, load average 85 on 32 cores. Alternating, each output checked:
+
+| Input | The check reads | Before (s) | After (s) |
+|---|---|---|---|
+| 3,000 Parquet files, 355 MiB | The footer | 1.1, 1.3, 1.9 | 1.5, 1.9, 3.0 |
+| 3,000 CSV files, 409 MiB | The first chunk | 1.9, 1.8, 1.9 | 3.7, 3.4, 3.2 |
+| 600 JSONL files, 535 MiB | Everything | 1.6, 1.5, 1.5 | 2.3, 2.4, 2.2 |
+
+JSON has no footer, and any record may add the member, so its cost grows with the excluded bytes. Only a sample would be cheaper, and
+that is a guess. On a cluster the catalog makes it a cost of the first job. A call that states `columns` has declared what it reads, and is exempt.
+
+Wrong guesses:
+
+- The file's header decides for CSV. If the other files have one column, no delimiter is pinned, and `id,k` was one field. The check now tries each delimiter in that line.
+- A suppressed error ends with its statement. The session remembered a truncated gzip stream, and raised it at the end of the task.
 
 ## A copy of a field that was detected as JSON
 
