@@ -47,12 +47,3 @@ def test_invalid_value_of_a_row_that_a_join_discards(tmp_path):
     text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
     run_script(text, JobSettings(broadcast_limit_bytes=0, bucket_count=3, task_size_bytes=1))
     assert assert_matches_duckdb(text, tmp_path / "output") == 1000
-
-
-@mark_known_issue("a task evaluates the constant argument although it has no row", raises=PermanentTaskError)
-def test_invalid_constant_in_an_aggregate_over_no_rows(tmp_path):
-    duckdb.execute(f"COPY (FROM range(9) t(id)) TO '{(path := tmp_path / 'input.parquet')}'")
-    query = f"SELECT bit_xor((-1)::UTINYINT) AS bits, id FROM '{path}' WHERE false GROUP BY CUBE (id)"
-    text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
-    run_script(text)
-    assert assert_matches_duckdb(text, tmp_path / "output") == 1

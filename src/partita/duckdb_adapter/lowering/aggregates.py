@@ -18,6 +18,7 @@ from partita.ir.expressions import (
     TRUE,
     AggregateCall,
     Attribute,
+    Call,
     Expression,
     WindowCall,
     build_call,
@@ -25,11 +26,13 @@ from partita.ir.expressions import (
     build_cast,
     build_infix,
     build_integer,
+    contains_python_call,
     find_attributes,
 )
 from partita.ir.operators import Aggregate, Constant, Operator, TopK, UnionAll, Unnest, Window, extend_operator
 from partita.ir.positions import add_source_order
 from partita.ir.types import BIGINT, ListType
+from partita.model.errors import PlanningError
 
 
 def lower_aggregate(node: bound.Aggregate, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
@@ -135,13 +138,26 @@ def _add_empty_groups(
 ) -> tuple[Operator, Mapping[Attribute, AggregateCall]]:
     """An empty grouping set has a group even without rows, so it gets one row that every aggregate filters out."""
     definitions = Definitions(context)
-    calls = {
-        result: replace(call, filter=call.filter or definitions.define(TRUE, "is_row"))
-        for result, call in calls.items()
-    }
+
+    def filter_call(call: AggregateCall) -> AggregateCall:
+        """DuckDB evaluates the arguments before the filter, so an invalid constant must become a column."""
+        arguments = (definitions.define(a) if _is_invalid_constant(a, context) else a for a in call.arguments)
+        return replace(call, arguments=tuple(arguments), filter=call.filter or definitions.define(TRUE, "is_row"))
+
+    calls = {result: filter_call(call) for result, call in calls.items()}
     inputs = find_attributes(*(operand for call in calls.values() for operand in call.operands))
     outputs = (set_index, *keys, *sorted(inputs, key=lambda attribute: attribute.id))
     nulls = "".join(f", NULL::{attribute.type}" for attribute in outputs[1:])
     values = ", ".join(f"({index}::BIGINT{nulls})" for index in empty_indexes)
     padding = Constant(tuple(map(context.copy_attribute, outputs)), f"(VALUES {values})", len(empty_indexes))
     return UnionAll((definitions.extend(rows), padding), outputs, (outputs, padding.outputs)), calls
+
+
+def _is_invalid_constant(expression: Expression, context: PlanContext) -> bool:
+    if not isinstance(expression, Call) or contains_python_call(expression):
+        return False
+    try:
+        context.engine.evaluate_expression(f"({expression.sql})::VARCHAR")
+    except PlanningError:
+        return True
+    return False
