@@ -22,6 +22,8 @@ from partita.scheduler.config import SchedulerConfig
 
 RESULTS_PATH = Path(__file__).with_name("machine_scaling_results.jsonl")
 FULL_SCALE_RESULTS_PATH = Path(__file__).with_name("full_scale_results.jsonl")
+MAIN_JOB_SCENARIO_NAMES = ("keys", "refresh", "night-30")
+"""Those of one job with the default plan and size, and without a fault."""
 INPUT_ROW_BYTES = 1840
 MIN_LISTED_FILE_COUNT = 100_000
 """With fewer files, start-up time would count as listing time."""
@@ -212,6 +214,8 @@ def print_predictions(models: dict[bool, CapacityModel], args: argparse.Namespac
     rows = []
     for name in ASSUMED_STORAGE_MACHINES:
         for result in read_results(args.full_scale_results):
+            if result["run"].partition(",")[0] not in MAIN_JOB_SCENARIO_NAMES:
+                continue
             model = models[is_refresh(result)]
             workload = describe_synthetic_run(result, Scenario(), name, args.storage_machines, args.rewritten_share)
             terms = {"Model": model.predict_seconds(workload)} | model.compute_terms(workload)

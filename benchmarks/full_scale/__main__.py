@@ -135,11 +135,12 @@ def main() -> int:
                 print("decoded per needed byte:", measurement.amplifications)
                 label = f"{name}, night {night}" if len(scenario.nights) > 1 else name
                 figures[label] = list_figures(scenario, measurement, night)
+                values = {key: round(value, 2) for key, (value, _) in figures[label].items()}
                 if len(arguments.scenarios) * len(scenario.nights) > 1:
-                    print(label, {key: round(value, 2) for key, (value, _) in figures[label].items()}, flush=True)
+                    print(label, values, flush=True)
                 if arguments.results:
                     with arguments.results.open("a") as stream:
-                        print(json.dumps({"run": label} | summarize_job(measurement)), file=stream)
+                        print(json.dumps({"run": label, **summarize_job(measurement), "figures": values}), file=stream)
     labels = dict.fromkeys(label for row in figures.values() for label in row)
     rows = [[label, *(round(row[label][0], 2) if label in row else "" for row in figures.values())] for label in labels]
     print_table(["Figure", *figures], rows)
