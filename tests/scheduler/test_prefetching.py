@@ -54,6 +54,7 @@ def test_large_workers_start_with_their_prefetched_tasks(tmp_path, monkeypatch, 
     starts = cluster.list_running("stage1")
     assert len(hints) == 4 * slot_count - omitted_count
     assert {tuple(item.assignment.task.file_splits["rows"]): item.worker_id for item in starts}.items() >= hints.items()
+    assert len({item.worker_id for item in starts[:4]}) == 1, "the prefetched tasks start in batches"
 
 
 def test_prefetched_bytes_count_as_input_if_the_tasks_differ_from_the_predicted_ones(tmp_path):

@@ -14,7 +14,7 @@ from partita.scheduler.dispatch.borrowing import SlotLender
 from partita.scheduler.dispatch.group_slots import has_room, release_idle_slots, shrink_groups
 from partita.scheduler.dispatch.preemption import preempt_attempts
 from partita.scheduler.dispatch.prefetching import Prefetcher
-from partita.scheduler.dispatch.queueing import MIN_SUSPECT_LOSS_COUNT, QueuePolicy
+from partita.scheduler.dispatch.queueing import MIN_SUSPECT_LOSS_COUNT, QueuePolicy, fits_any_slot
 from partita.scheduler.dispatch.queues import QueuedAttempt, WorkerQueue
 from partita.scheduler.dispatch.shared_state import request_selections
 from partita.scheduler.dispatch.shares import JobShares
@@ -150,7 +150,7 @@ class Dispatcher:
                 reserved_units.update(_reserve_units(head.task_set, pool.get_group(head.task_set)))
                 continue
             run, task, worker = self._sharing.choose_task(run, head, runs, reserved_ids)
-            can_batch = worker is None or not self._sharing.prefers_worker(task)  # Its other slots have cached tasks.
+            is_cached = worker is not None and self._sharing.prefers_worker(task)
             if worker is None and self._sharing.should_wait(task):
                 waiting_sets.add(task.task_set)
                 continue
@@ -173,8 +173,9 @@ class Dispatcher:
             if worker is not None and not is_too_slow:
                 if has_room(worker, task, slot_count):
                     self._start_attempt(run, task, worker, slot_count, "retry" if task.attempt_count else "first")
-                    if can_batch and worker.slow_until <= now:
-                        self._start_batch(run, task.task_set, worker, min(batch_size - 1, worker.free_slot_count))
+                    if worker.slow_until <= now:
+                        start_batch = self._start_cached_batch if is_cached else self._start_batch
+                        start_batch(run, task.task_set, worker, min(batch_size - 1, worker.free_slot_count))
                     continue
                 reserved_ids.append(worker.worker_id)
             deferred_tasks.append((run, task))
@@ -202,6 +203,15 @@ class Dispatcher:
             task_set.dequeue()
             if not self._postpone_task(run, task):
                 self._start_attempt(run, task, worker, 1, "first")
+
+    def _start_cached_batch(self, run: JobRun, task_set: TaskSet, worker: Worker, task_count: int) -> None:
+        """The same for the tasks that the worker has prefetched. A shared scan may owe each slot to another job."""
+        scan = self._sharing.scans[task_set]
+        for _ in range(0 if scan.peers else task_count):
+            task = found[0] if (found := scan.find_task_of_worker(worker)) else None
+            if not task or is_oversized(task) or not fits_any_slot(task) or self._postpone_task(run, task):
+                return
+            self._start_attempt(run, task, worker, 1, "first")
 
     def _rank_by_task_size(self, run: JobRun) -> tuple[float, float, int]:
         """While dispatch is scarcer than slots, long tasks fill the most slots. Each job first gets a few."""

@@ -93,16 +93,7 @@ class QueuePolicy:
 
     def is_plain(self, task: TaskState) -> bool:
         """Whether any slot that can run the task's set is as good for it as another."""
-        task_set = task.task_set
-        return (
-            task_set.has_current_inputs
-            and not task_set.requirements.resources  # The slot that starts it might have held none.
-            and task.slot_count == task_set.slot_count == 1
-            and task.queue_loss_count < MIN_SUSPECT_LOSS_COUNT
-            and not (
-                task.attempt_count or task.spec.group or task.needs_largest_worker or self._sharing.prefers_worker(task)
-            )
-        )
+        return fits_any_slot(task) and not self._sharing.prefers_worker(task)
 
     def choose_queue(self, run: JobRun, task: TaskState) -> WorkerQueue | None:
         """The workers take turns, so that a stage's last tasks are spread evenly."""
@@ -145,3 +136,14 @@ class QueuePolicy:
             if (count := min(group.count_free_slots(), _MIN_RECALL_COUNT) - queues.recalled_count) <= 0:
                 return
             queues.recall_attempts(queue, attempts[:count])
+
+
+def fits_any_slot(task: TaskState) -> bool:
+    task_set = task.task_set
+    return (
+        task_set.has_current_inputs
+        and not task_set.requirements.resources  # The slot that starts it might have held none.
+        and task.slot_count == task_set.slot_count == 1
+        and task.queue_loss_count < MIN_SUSPECT_LOSS_COUNT
+        and not (task.attempt_count or task.spec.group or task.needs_largest_worker)
+    )

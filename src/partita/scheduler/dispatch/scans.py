@@ -164,17 +164,22 @@ class Scan:
         for worker in itertools.islice(workers, _MAX_INSPECTED_WORKER_COUNT if min_age > 0 else None):
             if worker.slow_until > now or worker.worker_id in excluded_ids:
                 continue
-            ranges, index = self._ranges_by_worker[worker], 0
-            while index < min(len(ranges), _MAX_INSPECTED_RANGE_COUNT):
-                if (cached := ranges[index]).read.age <= min_age:
-                    break
-                tasks = [] if cached.read.is_evicted else self.list_new_tasks(cached.key_range)
-                if task := next((task for task in tasks if task.needs_attempt), None):
-                    return task, cached.read
-                if tasks:
-                    index += 1  # They are being split.
-                else:
-                    self._remove_range(cached)
+            if found := self.find_task_of_worker(worker, min_age):
+                return found
+        return None
+
+    def find_task_of_worker(self, worker: Worker, min_age: float = -1.0) -> tuple[TaskState, CachedRead] | None:
+        ranges, index = self._ranges_by_worker.get(worker, ()), 0
+        while index < min(len(ranges), _MAX_INSPECTED_RANGE_COUNT):
+            if (cached := ranges[index]).read.age <= min_age:
+                break
+            tasks = [] if cached.read.is_evicted else self.list_new_tasks(cached.key_range)
+            if task := next((task for task in tasks if task.needs_attempt), None):
+                return task, cached.read
+            if tasks:
+                index += 1  # They are being split.
+            else:
+                self._remove_range(cached)
         return None
 
     def list_new_tasks(self, key_range: KeyRange) -> list[TaskState]:
