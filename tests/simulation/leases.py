@@ -184,7 +184,7 @@ class LeasedWorker(Worker):
         attempts = self._lease.select_attempts(index, [attempt for attempt, _ in self.attempts.values()])
         sizes = self._slot_count, 64 * ROW_BYTES
         node.handle_event(events.WorkerJoined(self.worker_id, "host", *sizes, attempts, is_draining=True))
-        for event in self._earlier_reports.pop(index, ()):
+        for event in (events.EnvironmentChanged(self.worker_id, Environment()), *self._earlier_reports.pop(index, ())):
             connection.send_event(event)
         return connection
 
