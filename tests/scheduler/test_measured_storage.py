@@ -69,6 +69,17 @@ def test_slow_commits_raise_the_price_of_a_stage(tmp_path, monkeypatch, lookup_s
     assert stage_cost / planner.config.opens_per_second == pytest.approx(expected_seconds)
 
 
+@pytest.mark.parametrize(
+    ("lookup_seconds", "commit_seconds", "expected_mebibytes"),
+    [(0.003, 0.03, 26.7), (0.006, 0.06, 26.7), (0.01, 0.25, 96), (0.02, 0.25, 96), (0.0001, 0.25, 8)],
+)
+def test_last_tasks_follow_the_measured_commits(
+    tmp_path, monkeypatch, lookup_seconds, commit_seconds, expected_mebibytes
+):
+    planner = record_first_planner(tmp_path, monkeypatch, build_config(lookup_seconds, True), 20, 1000, commit_seconds)
+    assert planner.config.tail_task_bytes / MEBIBYTE == pytest.approx(expected_mebibytes, rel=0.01)
+
+
 def test_latency_of_small_files_is_no_limit_of_bandwidth():
     scans = TaskMetrics(input_bytes=3 * 10**9, files_created=3200, wall_seconds=2800, cpu_seconds=580)
     assert measure_wait_seconds_per_byte([scans], file_seconds=1.0) == 0

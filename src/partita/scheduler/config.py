@@ -5,8 +5,8 @@ from partita.model.record import Record
 
 MEBIBYTE = 1 << 20
 MAX_SCHEDULER_COUNT = 16
-_TASK_COST_LOOKUP_COUNT = 100
-"""A task's opens, first read, fsync and commit take as long as this many lookups (journal/machine-scaling.md)."""
+TASK_COST_LOOKUP_COUNT = 100
+"""A task's opens, first read, fsync and commit take at most as long as this many lookups (journal/machine-scaling.md)."""
 _DECODED_BYTES_PER_SECOND = 128 * MEBIBYTE
 
 
@@ -108,7 +108,7 @@ class SchedulerConfig(Record, frozen=True):
 
 def build_config(lookup_seconds: float, is_storage_remote: bool) -> SchedulerConfig:
     """On storage with high latency, a stage's last tasks grow until they compute for as long as they wait."""
-    tail_task_bytes = round(lookup_seconds * _TASK_COST_LOOKUP_COUNT * _DECODED_BYTES_PER_SECOND)
+    tail_task_bytes = round(lookup_seconds * TASK_COST_LOOKUP_COUNT * _DECODED_BYTES_PER_SECOND)
     tail_task_bytes = max(tail_task_bytes, SchedulerConfig().tail_task_bytes)
     return SchedulerConfig(is_storage_remote, lookup_seconds, tail_task_bytes=tail_task_bytes)
 

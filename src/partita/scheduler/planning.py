@@ -22,7 +22,7 @@ from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from partita.scheduler.sizing.fixed_tasks import apply_nominal_capacity
 from partita.scheduler.sizing.scan_layout import ends_with_short_fetch
 from partita.scheduler.sizing.stage_planner import StagePlanner
-from partita.scheduler.storage_measurement import apply_measured_storage
+from partita.scheduler.storage_measurement import apply_measured_storage, apply_measured_task_cost
 from partita.storage.state.selection import RunSelection, SelectedRun
 
 _AWAITED_MERGE_OPEN_FACTOR = 20
@@ -56,6 +56,7 @@ class TaskPlanner:
                 elif capacity := pool.get_group(task_set).get_capacity() or pool.get_capacity():
                     self.slot_count = capacity.slot_count
                     planner = StagePlanner(self._graph.plan, self._spec.settings, capacity, self._context.config)
+                    planner = planner if task_set.is_fixed else apply_measured_task_cost(planner, self._graph)
                     if task_set.is_fixed:
                         planner = apply_nominal_capacity(planner, task_set.get_resolved())
                     elif not task_set.requirements.versions:  # The bytes do not tell how long a function takes.

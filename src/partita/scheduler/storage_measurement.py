@@ -8,7 +8,7 @@ import msgspec
 
 from partita.model.plan import ScanInput
 from partita.model.task import TaskMetrics
-from partita.scheduler.config import SchedulerConfig
+from partita.scheduler.config import TASK_COST_LOOKUP_COUNT, SchedulerConfig
 from partita.scheduler.graph.graph import JobGraph
 from partita.scheduler.graph.task_set import TaskSet
 from partita.scheduler.sizing.stage_planner import StagePlanner
@@ -16,8 +16,9 @@ from partita.scheduler.sizing.stage_planner import StagePlanner
 _NOMINAL = SchedulerConfig()
 _NOMINAL_STAGE_SECONDS = _NOMINAL.min_merge_open_count / _NOMINAL.opens_per_second
 _MAX_STAGE_SECONDS = 5.0
-_COMMITS_PER_STAGE = 12
-"""A stage commits its layout, then each task a file and a manifest. The slowest task takes four times as long."""
+_SLOWEST_TASK_FACTOR = 4
+_COMMITS_PER_STAGE = 3 * _SLOWEST_TASK_FACTOR
+"""A stage commits its layout, then each task a file and a manifest. It ends with its slowest task."""
 _MAX_LOOKUPS_PER_COMMIT = 100
 """A longer time was spent waiting for the driver, in a backlog that does not last."""
 _SNAPSHOT_THREAD_COUNT = 32
@@ -26,17 +27,22 @@ _MIN_MEASURED_FILE_COUNT = 1000
 """Fewer files form no queue at a server, however long one of them takes."""
 
 
+def apply_measured_task_cost(planner: StagePlanner, graph: JobGraph) -> StagePlanner:
+    """The driver's one lookup time only bounds tail_task_bytes, because it varies twofold between its starts."""
+    config = planner.config
+    if not (config.is_storage_remote and config.lookup_seconds):
+        return planner
+    task_seconds = _measure_stage_seconds(_list_measuring_sets(graph), config.lookup_seconds) / _SLOWEST_TASK_FACTOR
+    share = min(task_seconds / (TASK_COST_LOOKUP_COUNT * config.lookup_seconds), 1)
+    tail_task_bytes = math.ceil(config.tail_task_bytes * share)
+    return replace(planner, config=msgspec.structs.replace(config, tail_task_bytes=tail_task_bytes))
+
+
 def apply_measured_storage(planner: StagePlanner, graph: JobGraph) -> StagePlanner:
     """Only a network mount changes the rate of opens and the latency of a stage."""
     config, capacity, stage_seconds = planner.config, planner.capacity, _NOMINAL_STAGE_SECONDS
     if config.is_storage_remote:
-        snapshot_sets = [
-            item
-            for item in graph.input_snapshot_sets
-            if not (
-                item.statistics.metrics.object_request_count or graph.plan.sources[item.plan_index].is_replaced_table
-            )
-        ]
+        snapshot_sets = _list_measuring_sets(graph)
         file_count = sum(graph.plan.sources[item.plan_index].file_count for item in snapshot_sets)
         stage_seconds = _measure_stage_seconds(snapshot_sets, config.lookup_seconds)
         config = _limit_open_rate(config, _measure_open_rate(snapshot_sets, file_count, capacity.slot_count, config))
@@ -50,6 +56,14 @@ def apply_measured_storage(planner: StagePlanner, graph: JobGraph) -> StagePlann
         stage_latency_factor=stage_seconds / _NOMINAL_STAGE_SECONDS,
     )
     return replace(planner, capacity=capacity, config=config)
+
+
+def _list_measuring_sets(graph: JobGraph) -> list[TaskSet]:
+    return [
+        item
+        for item in graph.input_snapshot_sets
+        if not (item.statistics.metrics.object_request_count or graph.plan.sources[item.plan_index].is_replaced_table)
+    ]
 
 
 def _limit_open_rate(config: SchedulerConfig, opens_per_second: float) -> SchedulerConfig:
