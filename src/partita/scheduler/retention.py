@@ -41,11 +41,11 @@ class RetentionManager:
                 self._requests.issue(command, self._context.now)
 
     def estimate_publication_delay(self) -> float | None:
-        """The seconds that the checks of complete scans are delayed, or None if all their runs are published."""
+        """The seconds until the checks of complete scans are due, or None if all their runs are published."""
         delays = [0.0] if self._requests.is_pending(PublishRun) else []
         for stage in self._graph.retained_stages.values():
-            if stage.published_result is None and (result := stage.scan_set.result):
-                delays.append(max((check.delay_seconds for check in result.pending_checks), default=0.0))
+            if stage.published_result is None and stage.scan_set.is_complete:
+                delays.append(max(stage.scan_set.checks_due_at - self._context.now, 0.0))
         return max(delays, default=None)
 
     def record_lost_files(self, paths: Collection[str]) -> None:

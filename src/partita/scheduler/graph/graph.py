@@ -110,8 +110,10 @@ class JobGraph:
         saved_work.task_records.clear()  # Each record is freed once it is applied, not all at once in an event.
         self._changed_sets = deque(self.task_sets)
         self._outdated_manifests: deque[TaskManifest] = deque()
-        self._check_times: dict[TaskSet, float | None] = {}
-        """When the checks of each delayed check set are due. None until the next call of start_due_checks."""
+        self._delayed_check_sets: dict[TaskSet, TaskSet] = {}
+        """Each with the stage that it checks."""
+        self._check_delays: dict[TaskSet, float] = {}
+        """The longest of each stage's pending checks that were committed since the latest call of start_due_checks."""
         self._ready_sets: list[tuple[tuple[int, ...], TaskSet]] = []
         for task_set in self.snapshot_sets:
             self._extend_snapshot(task_set)
@@ -211,6 +213,8 @@ class JobGraph:
             return self._replace_by_prefix(task, record, remainder)
         if isinstance(record, TaskManifest) and not task_set.is_outdated(task, record):
             task_set.commit_task(task, share_repeated_values(record, task.spec))
+            for check in record.result.pending_checks:
+                self._check_delays[task_set] = max(self._check_delays.get(task_set, 0), check.delay_seconds)
             for path, _ in list_file_sizes(record):
                 self.tasks_by_path[path] = task
             if not task_set.has_unfinished_tasks:
@@ -277,13 +281,13 @@ class JobGraph:
             self._start_next_step(self._changed_sets.popleft())
 
     def start_due_checks(self, now: float) -> None:
-        """The delay passes here, where it takes no slot."""
-        for task_set, due_at in list(self._check_times.items()):
-            if due_at is None:
-                delays = (check.delay_seconds for check in task_set.pending_checks)
-                self._check_times[task_set] = now + max(delays, default=0)
-            elif now >= due_at:
-                del self._check_times[task_set]
+        """Each delay starts when its record has arrived, and passes here, where it takes no slot."""
+        for stage_set, seconds in self._check_delays.items():
+            stage_set.checks_due_at = max(stage_set.checks_due_at, now + seconds)
+        self._check_delays.clear()
+        for task_set, stage_set in list(self._delayed_check_sets.items()):
+            if now >= stage_set.checks_due_at:
+                del self._delayed_check_sets[task_set]
                 self._changed_sets.append(task_set)
 
     def release_unneeded_files(self, completed_set: TaskSet) -> list[str]:
@@ -347,7 +351,7 @@ class JobGraph:
     def _start_next_step(self, task_set: TaskSet) -> None:
         if task_set.has_unfinished_tasks:
             self._restore_deleted_inputs(task_set)
-        if task_set.computation is not None or task_set.is_complete or task_set in self._check_times:
+        if task_set.computation is not None or task_set.is_complete or task_set in self._delayed_check_sets:
             return
         if not all(item.tasks and (item.has_current_inputs or task_set.tasks) for item in task_set.awaited_sets):
             return
@@ -480,7 +484,7 @@ class JobGraph:
             self.add_tasks(TaskBatch(task_set, plan_check_tasks(checks)))
         task_set.resolved = task_set.result = task_set.computation = None
         task_set.pending_checks, task_set.has_current_inputs = checks, False
-        self._check_times[task_set] = None
+        self._delayed_check_sets[task_set] = stage_set
 
     def _may_repeat(self, task_set: TaskSet) -> bool:
         """Whether a further iteration may read the inputs of task_set."""

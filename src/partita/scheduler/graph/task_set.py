@@ -244,6 +244,8 @@ class TaskSet:
     """The set starts only once the tasks of these can, so that it does not take their slots or opens."""
     check_set: TaskSet | None = None
     """Exists once a result of the stage has had pending checks. It is no consumer, because it reads no file of it."""
+    checks_due_at: float = 0.0
+    """When the pending checks of all its committed tasks may run."""
     pending_checks: tuple[PendingCheck, ...] = ()
     """The input of a check set."""
     histograms: list[BucketHistogram] = field(default_factory=list)
