@@ -76,6 +76,16 @@ Planning time did not change measurably (0.23 to 0.33 s for five jobs, with or w
 | `histogram(text)` in a window | Fails | Commits at once, over ordered references whose keys are loaded like a list |
 | `lag` over 3 million rows of 160 bytes, 200 MB | Fails | Fails with references alone: DuckDB took 80 MiB under a limit of 48. With 32 it commits at 186 MB, so the first such attempt has two thirds of the limit. |
 
+That peak of 184 to 188 MB left 6% of the limit, and had three causes, which hid each other: lowering DuckDB's limit alone gave 184 MB. Single traced runs:
+
+| Cause | Change | Peak of that phase, MB |
+|---|---|---|
+| A sort reads all its input before its first batch, and only a batch released freed memory | Its input releases it too | 185 to 167 |
+| DuckDB's sort allocates beside its limit | The limit is at least 24 MiB lower, so 24 instead of 32 | 180 to 171 |
+| PyArrow took 28 to 40 MB to encode a row group of 5.9 MB | That attempt's row groups have an eighth of DuckDB's limit | 185 to at most 172 |
+
+The job now peaks at 172 MB. DuckDB's allocator flush thresholds changed nothing, and nor did a release before each row group.
+
 Rejected on paper: `list_aggregate(list(reference) OVER w, name)` would serve every function, but is quadratic for an unbounded frame. A heap that is backed by a
 file would serve every case, but needs native code: allocators assume that a page is zero after `madvise`, so remapping theirs could give wrong rows.
 

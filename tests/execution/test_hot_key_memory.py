@@ -41,7 +41,8 @@ def test_hot_key_commits_within_the_memory_limit(rows, query, task_memory, tmp_p
         process.wait(400)  # The 3 million rows take 100 s, and their report fits in the pipe.
     assert (result := finish_command(process)).exit_code == 0, result
     # A poll may miss the peak, so the commit alone does not prove that the task stayed within its limit.
-    assert json.loads(result.stdout)["peak_task_memory_bytes"] <= int(task_memory.removesuffix("MB")) * 10**6
+    max_peak_bytes = {"200MB": 180_000_000, "400MB": 400_000_000}[task_memory]
+    assert json.loads(result.stdout)["peak_task_memory_bytes"] <= max_peak_bytes
     digest = "SELECT count(*), sum(hash(a, b)) FROM ({}) AS rows(a, b)"
     with duckdb.connect() as connection:
         actual, expected = (

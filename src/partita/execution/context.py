@@ -7,6 +7,9 @@ from pathlib import Path
 
 from partita.model.memory import MemoryBudget, divide_memory
 
+_SORT_OVERHEAD_BYTES = 24 << 20
+"""What DuckDB's external sort allocates outside its limit, however small that is."""
+
 
 @dataclass(slots=True)
 class TaskCounters:
@@ -77,7 +80,8 @@ class TaskContext:
     @property
     def budget(self) -> MemoryBudget:
         budget = divide_memory(self.memory_limit_bytes)
-        return replace(budget, duckdb_bytes=budget.duckdb_bytes * 2 // 3) if self.has_small_duckdb_limit else budget
+        small_limit_bytes = min(budget.duckdb_bytes * 2 // 3, budget.duckdb_bytes - _SORT_OVERHEAD_BYTES)
+        return replace(budget, duckdb_bytes=small_limit_bytes) if self.has_small_duckdb_limit else budget
 
     @property
     def progress(self) -> float:

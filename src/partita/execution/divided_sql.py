@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.row_sizes import compute_row_sizes, cut_by_size
 from partita.execution.arrow.string_views import is_text_field
@@ -43,7 +44,8 @@ def run_divided_step(
 
     for relation in step.inputs:
         rows = store_input(relation)
-        define_view(relation.name, relation.stored_columns, rows.read_batches)
+        define_view(relation.name, relation.stored_columns, partial(_read_input, rows, context))
+    release_freed_memory(context.memory_limit_bytes)
     with cursor.reduce_sort_memory():
         rows = SpillFile(map(count_progress, run_query(result.sql, result.stored_columns)), context.spill_directory)
     for relation in step.inputs:
@@ -52,6 +54,13 @@ def run_divided_step(
     fields = [schema.field(name) for name in (*result.reference_names, *result.reference_list_names)]
     load_rows = partial(_load_rows, rows, fields, values, context)
     define_view(result.name, result.columns, lambda: map(count_progress, load_rows()))
+
+
+def _read_input(rows: SpillFile, context: TaskContext) -> Batches:
+    """A sort consumes all its input before its first result batch, after which freed memory is otherwise released."""
+    for batch in rows.read_batches():
+        yield batch
+        release_freed_memory(context.memory_limit_bytes, is_streaming=True)
 
 
 def _store_values(batch: pa.RecordBatch, names: Sequence[str], values: ValueFile) -> pa.RecordBatch:

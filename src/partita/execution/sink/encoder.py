@@ -65,7 +65,8 @@ class Encoder:
         self._nodes = self._find_schema_nodes()
         self._schema = encode_schema(list(self._nodes.values()))
         max_bytes = context.memory_limit_bytes // 6
-        if self._duckdb_columns:  # DuckDB holds a row group as rows, as pages and compressed, beside the stage's query.
+        # DuckDB holds a row group as rows, as pages and compressed, beside the stage's query. PyArrow can need as much.
+        if self._duckdb_columns or context.has_small_duckdb_limit:
             max_bytes = context.budget.duckdb_bytes // 8
         default_bytes = max(thresholds.OUTPUT_ROW_GROUP_BYTES, len(columns) * thresholds.MIN_OUTPUT_CHUNK_BYTES)
         requested_bytes = options.row_group_size_bytes or (max_bytes if options.row_group_size else default_bytes)
