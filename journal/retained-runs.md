@@ -128,7 +128,7 @@ A file is matched by its version id and, in a Delta input, its deletion vector. 
 | Selection | After the snapshot, the driver assigns each file to at most one run, the run with the most files first. It commits that choice like a layout. |
 | Scan, `stage0` | Its tasks read the other files. Each records the count and fingerprint of its rows per file. |
 | Reuse, `stage0-retained` | Consumers read the runs beside the scan's files. One lookup per row translates its position into the current listing, or masks it. Ties therefore follow the current listing. |
-| Merge, `stage0-run` | If the scan had more than 8 tasks, or runs are due for compaction (`stage0-compacted`), tasks merge both into files of disjoint key ranges. They start after the consumers, or on a network mount with idle slots after a short fetch's tasks. Consumers wait for them only to save over 200,000 opens. In that case, if the compacted runs have more files than the scan, `stage0-ranges` first merges the scan's files alone. |
+| Merge, `stage0-run` | If the scan had more than 8 tasks, or runs are due for compaction (`stage0-compacted`), tasks merge both into files of disjoint key ranges. They start after the consumers. Consumers wait for them only to save over 200,000 opens. In that case, if the compacted runs have more files than the scan, `stage0-ranges` first merges the scan's files alone. |
 | Publication | The driver links the files into a new directory, and renames that. The job's outcome does not matter. |
 
 The [ledger](../docs/internals/ledger.md) expects, from each run, the sum over its unmasked files. The runs' checksums and position maps are

@@ -3,8 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from partita.model.plan import ExchangeInput, FetchInput
-from partita.model.state import Retention
 from partita.model.task import SnapshotTask, TaskMetrics
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig, build_config
 from partita.scheduler.sizing.merging import MergePlanner
@@ -14,7 +12,7 @@ from partita.scheduler.sizing.sizing import limit_retained_scan_count
 from partita.scheduler.sizing.stage_planner import StagePlanner
 from partita.scheduler.storage_measurement import measure_wait_seconds_per_byte
 from tests.scheduler import plans
-from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster, get_set_name
+from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster
 
 REMOTE_CONFIG = replace(TEST_CONFIG, is_storage_remote=True)
 HIGH_LATENCY_CONFIG = replace(build_config(0.01, True), tail_task_bytes=800 * MEBIBYTE)
@@ -97,13 +95,6 @@ def test_short_scan_uses_idle_slots_and_its_consumers_do_not_await_the_run(group
     assert not (layout.is_grouped or layout.is_run_awaited)
 
 
-@pytest.mark.parametrize("can_defer_run", [False, True])
-def test_deferred_run_costs_the_consumers_nothing(can_defer_run):
-    planner = MergePlanner(1e10, 1e10, 1e10, Capacity(1600, TASK_MEMORY_BYTES, 4), HIGH_LATENCY_CONFIG)
-    pricer = ScanPricer(planner, planner, builds_run=True, reuses_runs=False, can_defer_run=can_defer_run)
-    assert pricer.price_layout(200).is_run_awaited != can_defer_run
-
-
 def test_scan_counts_on_no_merge_level_that_its_consumers_would_decline():
     planner = MergePlanner(1e10, 1e10, 1e10, Capacity(1600, TASK_MEMORY_BYTES, 4), HIGH_LATENCY_CONFIG)
     pricer = ScanPricer(planner, planner, builds_run=False, reuses_runs=False)
@@ -133,22 +124,3 @@ def test_few_tasks_wait_for_their_own_opens():
         return MergePlanner(1e6, 1e6, 0, Capacity(1600, TASK_MEMORY_BYTES), config).choose_levels(100, reader_count, 1)
 
     assert price_reads(1) == price_reads(10)
-
-
-@pytest.mark.parametrize(("is_storage_remote", "restarts_driver"), [(False, False), (True, False), (True, True)])
-def test_first_run_is_merged_beside_the_fetch_on_a_network_mount(tmp_path, is_storage_remote, restarts_driver):
-    stages = [
-        replace(plans.build_stage(plans.SCAN, output=0), retention=Retention("0", position_column_index=0)),
-        plans.build_stage(ExchangeInput("rows", 0), output=1),
-        plans.build_stage(FetchInput("rows", 0, ("id",), 1)),
-    ]
-    config = replace(TEST_CONFIG, is_storage_remote=is_storage_remote, max_unmerged_run_file_count=1)
-    cluster = FakeCluster(tmp_path, replace(config, min_group_slot_count=1000))
-    cluster.add_worker("a", 256)
-    cluster.submit_job(replace(plans.build_plan(stages, ["hash", "position"]), state_policy="reuse"), file_count=4)
-    cluster.run_to_set("stage1")
-    if restarts_driver:
-        cluster.restart_driver()
-    cluster.run_to_commit()
-    names = list(dict.fromkeys(map(get_set_name, cluster.executed)))
-    assert names[-2:] == (["stage2", "stage0-run"] if is_storage_remote else ["stage0-run", "stage2"])

@@ -20,7 +20,6 @@ from partita.scheduler.graph.topology import PreparedLayout, prepare_layout
 from partita.scheduler.recovery.storage_requests import StorageRequests
 from partita.scheduler.sizing.compaction import plan_compaction_tasks
 from partita.scheduler.sizing.fixed_tasks import apply_nominal_capacity
-from partita.scheduler.sizing.scan_layout import ends_with_short_fetch
 from partita.scheduler.sizing.stage_planner import StagePlanner
 from partita.scheduler.storage_measurement import apply_measured_storage, apply_measured_task_cost
 from partita.storage.state.selection import RunSelection, SelectedRun
@@ -114,8 +113,7 @@ class TaskPlanner:
         run_merge = self._choose_run_merge(len(layout.tasks), [run for run in selection.runs if run.is_compacted])
         if run_merge == "before_consumers" and not planner.should_await_run(stage_set, len(layout.tasks)):
             run_merge = "beside_consumers"
-        defers_run = run_merge == "beside_consumers" and not selection.runs and self._can_defer_run(layout)
-        return replace(layout, run_merge=run_merge, defers_run=defers_run)
+        return replace(layout, run_merge=run_merge)
 
     def _choose_run_merge(self, file_count: int, compacted_runs: list[SelectedRun]) -> RunMerge:
         """Consumers wait for the merge only if they would otherwise need a merge level of their own."""
@@ -127,20 +125,6 @@ class TaskPlanner:
             return "beside_consumers"
         compacted_file_count = sum(len(run.exchange_files) for run in compacted_runs)
         return "twice_before_consumers" if compacted_file_count > file_count else "before_consumers"
-
-    def _can_defer_run(self, layout: StageLayout) -> bool:
-        """Whether opens and not slots limit the key stages, and the tail of a full fetch can hide the merge.
-
-        Other jobs may wait for the run, so there must be none yet, and the fetch must be short.
-        """
-        context = self._context
-        return (
-            context.config.is_storage_remote
-            and sum(spec.group.slot_count if spec.group else 1 for spec in layout.tasks) < self.slot_count
-            and ends_with_short_fetch(self._graph.plan, self.slot_count)
-            and not self._graph.loops
-            and len(context.cluster_job_sizes | context.job_sizes) == 1
-        )
 
     def _apply_layout(self, layout: PreparedLayout) -> None:
         layout.tasks.task_set.is_being_planned = False

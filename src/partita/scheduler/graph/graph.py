@@ -158,7 +158,7 @@ class JobGraph:
             self.add_tasks(batch)
         stage_set.buckets = layout.buckets
         if (stage := self.find_retained_stage(stage_set)) and layout.run_merge != "none":
-            self._add_sets(topology.insert_run_sets(stage, self.plan, layout.run_merge, layout.defers_run))
+            self._add_sets(topology.insert_run_sets(stage, self.plan, layout.run_merge))
         self._changed_sets += (task_set for task_set in self.task_sets if stage_set in task_set.awaited_sets)
         self.add_tasks(layout.tasks)
 

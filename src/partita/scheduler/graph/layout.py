@@ -69,8 +69,6 @@ class StageLayout(Record, frozen=True):
     merge_levels: tuple[MergeLevel, ...] = ()
     buckets: BucketSummary | None = None
     run_merge: RunMerge = "none"
-    defers_run: bool = False
-    """A merge beside_consumers starts only after the tasks of the last stage."""
 
 
 def format_task_id(set_name: str, spec: TaskSpec) -> str:

@@ -25,7 +25,6 @@ class PreparedLayout(NamedTuple):
     """Each with the index of the stage's input."""
     buckets: BucketSummary | None
     run_merge: RunMerge
-    defers_run: bool
 
 
 @dataclass(eq=False)
@@ -165,7 +164,7 @@ def prepare_layout(stage_set: TaskSet, layout: StageLayout) -> PreparedLayout:
         file_sets[index] = [merge_set]
         merge_levels.append((index, TaskBatch(merge_set, level.tasks)))
     batch = TaskBatch(stage_set, layout.tasks)
-    return PreparedLayout(batch, merge_levels, layout.buckets, layout.run_merge, layout.defers_run)
+    return PreparedLayout(batch, merge_levels, layout.buckets, layout.run_merge)
 
 
 def insert_merge_set(merge_set: TaskSet, stage_set: TaskSet, input_index: int) -> None:
@@ -200,7 +199,7 @@ def insert_retained_sets(stage: RetainedStage, selection: RunSelection) -> list[
     return retained_sets
 
 
-def insert_run_sets(stage: RetainedStage, plan: Plan, run_merge: RunMerge, defers_run: bool) -> list[TaskSet]:
+def insert_run_sets(stage: RetainedStage, plan: Plan, run_merge: RunMerge) -> list[TaskSet]:
     """Their tasks are planned like those of a stage, once the sizes of their input files are known."""
     scan_set, producers = stage.scan_set, [stage.scan_set, *stage.compacted_sets]
     exchange_index = plan.stages[scan_set.plan_index].output_exchange_index
@@ -231,7 +230,7 @@ def insert_run_sets(stage: RetainedStage, plan: Plan, run_merge: RunMerge, defer
         _replace_producers(producers, [run_set])
         consumers = []
     else:
-        run_set.awaited_sets = _list_sink_sets(scan_set) if defers_run else consumers
+        run_set.awaited_sets = consumers
         run_set.order = (1, max(item.order[1] for item in run_set.awaited_sets), 5, scan_set.plan_index, 1)
     for producer in producers:
         producer.consumer_sets = [*consumers, run_set]
@@ -248,13 +247,6 @@ def discard_consumed_runs(task_set: TaskSet, stages: Mapping[int, RetainedStage]
             stage, has_runs = stages[upstream_set.plan_index], True
             stage.lost_paths.update(stage.file_sizes)
     return has_runs
-
-
-def _list_sink_sets(task_set: TaskSet) -> list[TaskSet]:
-    """The job must have no recursion, whose first consumers would lead back to task_set."""
-    while not task_set.sink_sets:
-        task_set = task_set.consumer_sets[0]
-    return task_set.sink_sets
 
 
 def _replace_producers(old_sets: list[TaskSet], new_sets: list[TaskSet]) -> None:

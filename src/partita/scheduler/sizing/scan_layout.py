@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from partita.model.plan import ExchangeInput, ExchangeOutput, FetchInput, Plan, ScanInput
+from partita.model.plan import ExchangeInput, ExchangeOutput, Plan, ScanInput
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.sizing import grouping
 from partita.scheduler.sizing.merging import MergePlanner, list_task_counts
@@ -14,7 +14,6 @@ _SINGLE_WAVE_FACTOR = 1.3
 """A wave of equal tasks waits for the slowest, whereas smaller tasks follow in waves of decreasing size."""
 _MIN_SAVED_STAGE_SHARE = 0.5
 """Of the latency of a stage. A smaller gain is within the error of the prediction."""
-_MAX_SHORT_FETCH_SLOT_BYTES = 512 << 20
 
 
 class ScanLayout(NamedTuple):
@@ -33,8 +32,6 @@ class ScanPricer:
     builds_run: bool
     reuses_runs: bool
     """The consumers are then sized by those runs, whose sizes are unknown here."""
-    can_defer_run: bool = False
-    """If the scan leaves slots idle, the merge of its run can follow the tasks of the last stage."""
 
     def choose_layout(self, default_count: int, max_task_bytes: float) -> ScanLayout:
         """default_count is the number of tasks if their files cost nothing to read."""
@@ -61,13 +58,12 @@ class ScanPricer:
         read_cost = self.exchange.estimate_read_cost(task_count)
         if not self.builds_run:
             return ScanLayout(cost + read_cost, task_count, is_grouped, False)
-        is_deferred = self.can_defer_run and slot_count < self.scan.capacity.slot_count
         run_cost, step = self.exchange.choose_run_step(task_count)
         awaited_cost = self.exchange.stage_cost + run_cost + self.exchange.estimate_read_cost(1)
         # Beside the consumers, the merge delays them only by the opens and the share of the slots that it takes.
         slot_count = step.task_count * (self.scan.capacity.group_slot_count if step.is_grouped else 1)
         slot_share = min(slot_count / self.scan.capacity.slot_count, 1)
-        concurrent_cost = read_cost + (0 if is_deferred else run_cost - step.cost * (1 - slot_share))
+        concurrent_cost = read_cost + run_cost - step.cost * (1 - slot_share)
         cost += min(awaited_cost, concurrent_cost)
         return ScanLayout(cost, task_count, is_grouped, awaited_cost < concurrent_cost)
 
@@ -98,16 +94,7 @@ def build_scan_pricer(
         MergePlanner(written_bytes, written_bytes, other_bytes, capacity, config),
         bool(stage.retention),
         reuses_runs,
-        ends_with_short_fetch(plan, capacity.slot_count),
     )
-
-
-def ends_with_short_fetch(plan: Plan, slot_count: int) -> bool:
-    """Whether the last stage copies most rows of a source, in less than about a minute."""
-    match plan.stages[-1].inputs:
-        case [FetchInput(is_sparse=False) as fetch] if not plan.stages[-1].function_names:
-            return plan.sources[fetch.source_index].estimated_bytes <= slot_count * _MAX_SHORT_FETCH_SLOT_BYTES
-    return False
 
 
 def _estimate_other_input_bytes(plan: Plan, exchange_index: int) -> float:
