@@ -75,7 +75,7 @@ metadata server of limited rate. **These are a model's seconds**, on three cores
 - **At 8,000 opens a second the job is no faster in this model.** The earlier version chose 100 scan groups here and did not wait for the run, so the model
   does not reproduce the real run's five stages.
 - **Deferring the run costs about 1 s if the fetch takes 8 s**, because the run then ends last. It starts the fetch 3 to 5 s earlier, which is a gain only if the fetch has a longer tail, as the real
-  one of 53 s had. With a fetch of 50 s, an intermediate version took 75.2 and 75.7 s against 76.3 and 77.3. If real machines show no gain, remove `defers_run`.
+  one of 53 s had. With a fetch of 50 s, an intermediate version took 75.2 and 75.7 s against 76.3 and 77.3. It was [removed](#the-deferred-run-is-removed).
 - **200 TB has the same layouts**: 2.70 million opens and 33.5 TB, and 0.64 million and 13.0 TB on the second night (at 06066c55). Busy slots were not measured again, because the machine was overloaded.
 - With real rows on a local MooseFS with round trips of 5 ms and 24 slots, both versions chose the same task counts and wrote the right rows, in 61 and 65 s (one run each). One run was deferred.
 
@@ -87,3 +87,25 @@ and were chosen for 10 GB only with the slow server. Their case is 200 TB on wor
 
 **What stands in the way.** The three remaining stages each take 3.5 to 10 s, of which about 2.5 s are the slowest task's fsyncs in this model, and a task opens all files before it computes.
 A job of under 1,000 files measures no rate, and a server that is faster than 12,000 opens a second gains nothing.
+
+## The deferred run is removed
+
+Commit **a6363504** holds `defers_run`. [Real machines](time-breakdown.md#second-measurement) showed no gain beyond their noise, and nor did these runs:
+
+| Seconds | Deferred | Beside the consumers |
+|---|---|---|
+| `slow-storage`, first night, **a model**, alternating | 39, 36, 40 | 33, 36, 36 |
+| `benchmarks.storage_latency --workers 24`: a local MooseFS, round trips of 3 ms, checked outputs. One alternating pair. | 23.7 | 24.0 |
+| Later single runs, whose partners exceeded their timeout | 43.4 | 24.3 |
+
+The machine's load was 50 to 145, so the last row compares nothing. But the merges beside the consumers took only 0.5 to 0.7 s in those runs, which bounds the gain.
+In the model the fetch started about 1 s earlier on average, and the merges then ended last.
+
+## The size of the last tasks
+
+Equal jobs got [400 or 800 tasks](time-breakdown.md#what-stands-in-the-way), because `tail_task_bytes` stood for 100 lookups, timed once when the driver starts. On a network mount it now stands for three
+measured commits, which is a quarter of the latency of a stage above, and the lookups only bound it. That latency is at least 0.83 s, so the size is a constant 27 MiB while commits take under 70 ms and lookups over 2.1 ms.
+
+- Outside that range it still follows a measurement, and a job near the boundary between two wave counts can get either. Rounding to powers of two would only move the boundary, and was not built.
+- Locally the commits were no steadier than the lookups: 0.37 to 0.41 s against 30 to 32 ms, in three runs.
+- With 16 local workers the last stage had 320 tasks instead of 256, and took 7.8 and 7.5 s against 7.0 and 6.4. That benchmark is bound by processors and moves few bytes, so it favours few tasks, whereas on real machines the runs with more were the faster. The change has not run there.

@@ -241,6 +241,8 @@ Of the 17.6 s between the median and the limit:
 5. **Equal jobs get different task counts.** stage0 had 47 to 94 tasks, and the last stage 400 or 800. The new commit's two default or groups-off runs with 400 took 20.8 and 27.5 s for that stage, and those with 800 took 14.7 to 21.4.
    Two runs do not prove a loss. The likely cause is `tail_task_bytes`, which still follows the lookup time at the driver's start.
 
+Items [3](bugs/bug-late-write-report.md), [4](slow-writes.md#key-stages) and [5](open-price.md#the-size-of-the-last-tasks) have since led to changes, which have not run on separate machines.
+
 No limit here: the workers' processors (17% busy), the master (a fifth of a core) and the driver (an eighth).
 
 **Wrong guess.** The plan assumed that a quarter of the cluster would show the first run's problems. The old commit ran 3.8 times as fast on it, with the same bytes for each machine,

@@ -29,6 +29,9 @@ listing answers for them. That gave 15.8 and 16.2, in overloaded runs of 85 and 
 The files of an output have weak versions. One that was restored with its modification time after a failed check passed that check in the resumed job,
 which committed the overwritten rows. On such a store, `resume` therefore reads a file again if its change time differs from the snapshot's.
 
+The check set first waited for the longest pending delay from the end of its stage, although that task had usually ended long before. On 100 workers, whose last tasks
+wait in fsync for seconds, it started 1.0 to 1.4 s after them. Each delay now starts when its record arrives, and again under a new driver. In the scheduler's test that saves all 1.5 s; it was not timed on machines.
+
 A retained run is published only after the check set, because a job that reuses it reads no file and so would check none.
 That caused a regression: a job that failed within 1.5 s of its scan retained nothing, and the jobs that waited for it scanned again.
 

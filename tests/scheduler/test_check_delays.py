@@ -13,7 +13,9 @@ from tests.scheduler import plans
 )
 def test_check_waits_only_for_the_rest_of_each_delay(cluster, last_delay_seconds, restarts_driver, expected_seconds):
     def execute_task(task, attempt_id):
-        checks = (PendingCheck(attempt_id, delay_seconds, (("input-0", ObjectVersion(0, "")),)),) if delay_seconds else ()
+        checks = (
+            (PendingCheck(attempt_id, delay_seconds, (("input-0", ObjectVersion(0, "")),)),) if delay_seconds else ()
+        )
         return replace(execute_original(task, attempt_id), pending_checks=checks)
 
     executor = cluster.submit_job(plans.build_scan_plan())
