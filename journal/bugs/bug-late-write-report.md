@@ -39,7 +39,7 @@ That caused a regression: a job that failed within 1.5 s of its scan retained no
 |---|---|
 | Publish the run with its pending checks, for its readers to run | Not built. The state would hold unchecked rows. |
 | The consumers wait for the check | Not built. Every job would take 1.5 s longer. |
-| **A task's failure waits for the publication** | Chosen. The job stops its query tasks, runs only checks and merges, and fails once the runs of its complete scans are published, or 10 s after the checks were due. A failed check or merge ends it at once. The delay is not stored, so after a takeover the task fails again. |
+| **A task's failure waits for the publication** | Chosen. The job stops its query tasks, runs only checks and merges, and fails once the runs of its complete scans are published, or 10 s after the checks were due. A failed check or merge ends it at once. The first version let a merge await consumers that could never start, and so always took the 10 s. The delay is not stored, so after a takeover the task fails again. |
 
 No wait covers a writer's mount that is paused or killed within that second. That breaks a
 [requirement](../../docs/operations/file-systems.md) of the file system.

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from partita.model.plan import ExchangeInput
 from partita.model.state import Retention
 from partita.scheduler.commands import PublishRun
 from tests.scheduler import plans
@@ -85,3 +86,25 @@ def test_failure_waits_for_the_publication_of_a_run_until_its_timeout(cluster, i
     assert cluster.get_status("first").error.message.endswith("permanent error")
     cluster.run_to_commit("second")
     assert has_scanned(cluster, "second") == is_publication_hung
+
+
+def test_failure_of_another_scan_does_not_wait_for_consumers_that_cannot_start(cluster):
+    def end_attempt(start):
+        if start.assignment.attempt.task_id.startswith("stage1-"):
+            cluster.fail_attempt(start, "permanent")
+        else:
+            cluster.finish_attempt(start)
+
+    stages = [
+        build_retained_plan().stages[0],
+        plans.build_stage(plans.SCAN, output=1),
+        plans.build_stage(ExchangeInput("rows", 0), ExchangeInput("other", 1)),
+    ]
+    cluster.submit_job(replace(plans.build_plan(stages, ["hash", "hash"]), state_policy="reuse"))
+    cluster.run_until(
+        lambda: cluster.get_stage("stage0").state == "complete",
+        lambda _: cluster.finish_attempt((cluster.list_running("stage0") or cluster.list_running())[0]),
+    )
+    status = cluster.run_to_end(end_attempt=end_attempt)
+    assert (status.state, status.wall_seconds) == ("failed", 0)
+    assert cluster.list_executed("stage0-run") and cluster.list_commands(PublishRun)

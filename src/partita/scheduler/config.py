@@ -6,7 +6,7 @@ from partita.model.record import Record
 MEBIBYTE = 1 << 20
 MAX_SCHEDULER_COUNT = 16
 TASK_COST_LOOKUP_COUNT = 100
-"""A task's opens, first read, fsync and commit take at most as long as this many lookups (journal/machine-scaling.md)."""
+"""A task's opens, first read, fsync and commit take at most this many lookups' time (journal/machine-scaling.md)."""
 _DECODED_BYTES_PER_SECOND = 128 * MEBIBYTE
 
 

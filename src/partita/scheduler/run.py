@@ -384,7 +384,8 @@ class JobRun:
         if (delay_seconds := self.retention.estimate_publication_delay()) is None:
             self.fail(error)
         elif self._delayed_error is None:
-            self._delayed_error, self.graph.is_halted = error, True
+            self._delayed_error = error
+            self.graph.halt_queries()
             self._failure_deadline = self._context.now + delay_seconds + self._context.config.max_failure_delay_seconds
             self.stop_attempts(task for task in self.running_tasks.values() if not task.task_set.may_complete_run)
 

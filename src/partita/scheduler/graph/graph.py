@@ -98,8 +98,7 @@ class JobGraph:
         """A recomputation has changed the files that the compaction tasks index, or has ended a recursion earlier."""
         self.has_loaded_tasks = False
         """An iteration got its tasks from a saved layout since the caller last reset this. Some may be running."""
-        self.is_halted = False
-        """The job is about to fail, so only the tasks that complete its retained runs may start."""
+        self._is_halted = False
         self._sink_layout_digest = ""
         self.recovered_task_count = 0
         self.recomputed_task_count = 0
@@ -250,7 +249,7 @@ class JobGraph:
 
     def peek_ready_task(self, excluded_sets: Collection[TaskSet] = ()) -> TaskState | None:
         """Upstream sets come first, because more work waits for them."""
-        if self.is_halted:
+        if self._is_halted:
             excluded_sets = {*excluded_sets, *(item for item in self.task_sets if not item.may_complete_run)}
         if excluded_sets:
             tasks = (item.peek_ready_task() for _, item in sorted(self._ready_sets) if item not in excluded_sets)
@@ -260,6 +259,14 @@ class JobGraph:
                 return task
             heapq.heappop(self._ready_sets)[1].is_marked_ready = False
         return None
+
+    def halt_queries(self) -> None:
+        """For a job that is about to fail. Only the tasks that complete its runs start, and await no other set."""
+        self._is_halted = True
+        for task_set in self.task_sets:
+            if task_set.awaited_sets:
+                task_set.awaited_sets = []
+                self._changed_sets.append(task_set)
 
     def park_task(self, task: TaskState) -> None:
         """Hold a task that would read a lost file until its set's inputs are complete again."""
