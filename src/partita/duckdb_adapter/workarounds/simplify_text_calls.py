@@ -10,13 +10,14 @@ from partita.ir.expressions import (
     Literal,
     build_call,
     build_case,
+    build_infix,
     build_not,
     build_string,
     get_integer_value,
 )
 from partita.ir.operators import Operator
 from partita.ir.sharing import rewrite_calls
-from partita.ir.types import BOOLEAN
+from partita.ir.types import BIGINT, BOOLEAN
 
 _PRINTABLE_ASCII_LITERAL = re.compile(r"'([ -&(-~]*)'")
 _SUBSTRING_PATTERN = re.compile(r"%([^%_\\ik]{2}[^%_\\]*)%")
@@ -28,6 +29,10 @@ _REGEX_TERM = re.compile(
 )
 """An atom and its quantifier, in a subset of RE2's syntax without groups and alternatives."""
 _RARE_CHARACTERS = frozenset("@<>&#=/")
+_SPACES = r"\x20\xa0\x{1680}\x{2000}-\x{200a}\x{202f}\x{205f}\x{3000}"
+"""Unicode's space separators, which trim removes by default."""
+_MAX_TRIMMED_BYTES = Literal("CAST(256 AS BIGINT)", BIGINT)
+"""Up to this length, DuckDB's trim is about as fast as a regular expression."""
 
 
 def simplify_text_calls(root: Operator, context: PlanContext) -> Operator:
@@ -37,9 +42,9 @@ def simplify_text_calls(root: Operator, context: PlanContext) -> Operator:
 def _simplify_call(call: Call) -> Expression:
     match call.name, [_read_string(argument) for argument in call.arguments[1:]]:
         case "rtrim", [str(characters)] if characters:
-            # DuckDB's rtrim decodes the whole string as UTF-8, while RE2 matches an anchored pattern from the end.
-            pattern = rf"[{''.join(map(_escape_character, characters))}]+\z"
-            return build_call("regexp_replace", (call.arguments[0], build_string(pattern), build_string("")), call.type)
+            return _remove_suffix(call.arguments[0], "".join(map(_escape_character, characters)), call)
+        case "trim" | "rtrim", []:
+            return _trim_spaces(call)
         case "~~*" | "!~~*", [str(pattern)] if substring := _SUBSTRING_PATTERN.fullmatch(pattern.lower()):
             # ILIKE first converts the whole string to lower case.
             pattern = "".join(map(_format_any_case, substring[1]))
@@ -67,6 +72,21 @@ def _format_any_case(character: str) -> str:
     if not character.isalpha():
         return re.escape(character)
     return f"[{character}{character.upper()}{_NON_ASCII_CAPITALS.get(character, '')}]"
+
+
+def _remove_suffix(text: Expression, character_class: str, call: Call) -> Expression:
+    """DuckDB's trim and rtrim decode the whole string as UTF-8, while RE2 matches an anchored pattern from the end."""
+    return build_call("regexp_replace", (text, build_string(rf"[{character_class}]+\z"), build_string("")), call.type)
+
+
+def _trim_spaces(call: Call) -> Expression:
+    """Short values of a column keep the call. A computed argument would be evaluated again to find its length."""
+    (text,) = call.arguments
+    trimmed = _remove_suffix(text if call.name == "rtrim" else build_call("ltrim", [text], call.type), _SPACES, call)
+    if not isinstance(text, Attribute):
+        return trimmed
+    is_long = build_infix(">", [build_call("strlen", [text], BIGINT), _MAX_TRIMMED_BYTES])
+    return build_case([(is_long, trimmed)], call)
 
 
 def _skip_single_spaces(call: Call, spaces: str) -> Expression:
