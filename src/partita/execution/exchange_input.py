@@ -9,7 +9,7 @@ import pyarrow as pa
 from partita.execution.arrow.batches import concatenate_batches, group_batches
 from partita.execution.arrow.cursor import Cursor
 from partita.execution.arrow.fingerprint import Digests, checksum_exchange_rows, checksum_rows, digest_rows
-from partita.execution.arrow.string_views import apply_view_types
+from partita.execution.arrow.string_views import apply_view_types, is_text_field
 from partita.execution.context import TaskContext
 from partita.execution.exchange.format import ROUTING_KEY_FIELD, get_routing_keys
 from partita.execution.exchange.reader import ExchangeReader
@@ -64,7 +64,8 @@ class ExchangeSlice:
         self.estimated_row_count = reader.estimate_row_count(key_range)
         self.size_bytes = reader.estimate_size(key_range)
         is_narrow = self.size_bytes <= thresholds.NARROW_ROW_BYTES * self.estimated_row_count
-        self._view_names = [] if is_narrow or value_files else reader.schema.names
+        text_names = {field.name for field in reader.schema if is_text_field(field)}
+        self._view_names = set() if is_narrow or value_files else text_names
         """String views are combined and selected without a copy of their text."""
         self._group_bytes = thresholds.NARROW_BLOCK_GROUP_BYTES if is_narrow else thresholds.WIDE_BLOCK_GROUP_BYTES
         if not is_narrow and (value_files or any(map(pa.types.is_nested, reader.schema.types))):

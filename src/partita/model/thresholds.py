@@ -88,6 +88,8 @@ PAGE_PIECE_BYTES = 4 << 20
 # Exchanges
 MAX_EXCHANGE_BLOCK_BYTES = 256 << 10
 MIN_EXCHANGE_BLOCK_BYTES = 16 << 10
+MIN_EXCHANGE_ARRAY_BYTES = 1 << 10
+"""A block of many columns grows until its arrays average this size, also beyond MAX_EXCHANGE_BLOCK_BYTES."""
 MIN_BYTE_PLANE_ROW_COUNT = 1024
 """For a smaller block, the fixed cost of each plane outweighs the saved bytes."""
 WIDE_SORTED_VALUE_BYTES = 512

@@ -13,8 +13,7 @@ import pyarrow.compute as pc
 from partita.execution.arrow.row_sizes import compute_row_sizes, cut_by_size
 from partita.execution.arrow.string_views import (
     MAX_VIEW_BUFFER_BYTES,
-    apply_view_types,
-    cast_text,
+    create_views,
     gather_rows,
     get_view_lengths,
     is_view_type,
@@ -57,9 +56,8 @@ def group_batches(batches: Iterable[pa.RecordBatch], group_bytes: int) -> Iterat
 def concatenate_batches(batches: MutableSequence[pa.RecordBatch], view_names: Collection[str] = ()) -> pa.RecordBatch:
     """Empties batches, to release their memory. Copies neither a single batch nor the text columns in view_names."""
     if view_names:
-        schema = apply_view_types(batches[0].schema, view_names)
         for index in range(len(batches)):
-            batches[index] = cast_text(batches[index], schema)
+            batches[index] = create_views(batches[index], view_names)
     result = pa.concat_batches(batches) if len(batches) > 1 else batches[0]
     batches.clear()
     return result

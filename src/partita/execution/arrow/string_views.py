@@ -4,7 +4,7 @@ A string view array holds 16 bytes per row that point into shared buffers. DuckD
 that layout, but PyArrow has no take kernel for it.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 import numpy as np
 import pyarrow as pa
@@ -102,6 +102,15 @@ def cast_text(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
     """schema differs only in its string views. RecordBatch.cast would also damage a list of NULLs."""
     pairs = zip(batch.columns, schema.types, strict=True)
     return pa.record_batch([array if array.type == target else array.cast(target) for array, target in pairs], schema)
+
+
+def create_views(batch: pa.RecordBatch, names: Iterable[str]) -> pa.RecordBatch:
+    """Casts the text columns among names to views, without creating a Python object for each other column."""
+    for index in [index for name in names for index in batch.schema.get_all_field_indices(name)]:
+        if is_text_field(field := batch.field(index)):
+            view_type = VIEW_TYPES[field.type]
+            batch = batch.set_column(index, field.with_type(view_type), batch.column(index).cast(view_type))
+    return batch
 
 
 def copy_views(batch: pa.RecordBatch) -> pa.RecordBatch:

@@ -21,6 +21,7 @@ from partita.model.plan import Exchange, KeyRange
 from partita.model.task import ExchangeFile, TaskResult
 
 _BLOCKS_PER_GATHER = 16
+"""Fewer if the blocks exceed thresholds.MAX_EXCHANGE_BLOCK_BYTES."""
 _BLOCKS_PER_READER = 4
 _READER_COUNTS = (16, 128)
 """The bounds on the assumed readers of a file. The scheduler merges files rather than let many more tasks read them."""
@@ -94,10 +95,9 @@ def _choose_block_size(total_bytes: int, exchange: Exchange) -> int:
     """Balances the fixed cost of a block against the bytes that consumers read beyond their key ranges."""
     producer_count = exchange.estimated_bytes // max(total_bytes, 1)
     reader_count = min(max(producer_count, _READER_COUNTS[0]), _READER_COUNTS[1])
-    return min(
-        max(total_bytes // (_BLOCKS_PER_READER * reader_count), thresholds.MIN_EXCHANGE_BLOCK_BYTES),
-        thresholds.MAX_EXCHANGE_BLOCK_BYTES,
-    )
+    block_bytes = max(total_bytes // (_BLOCKS_PER_READER * reader_count), thresholds.MIN_EXCHANGE_BLOCK_BYTES)
+    min_bytes = len(exchange.columns) * thresholds.MIN_EXCHANGE_ARRAY_BYTES
+    return max(min(block_bytes, thresholds.MAX_EXCHANGE_BLOCK_BYTES), min_bytes)
 
 
 class _BlockWriter:
@@ -112,6 +112,9 @@ class _BlockWriter:
     ) -> None:
         self._file = file
         self._block_bytes = block_bytes
+        self._gathered_block_count = min(
+            max(_BLOCKS_PER_GATHER * thresholds.MAX_EXCHANGE_BLOCK_BYTES // block_bytes, 1), _BLOCKS_PER_GATHER
+        )
         self._exchange = exchange
         self._counters = counters
         self._entries: list[tuple[int, ...]] = []
@@ -128,7 +131,8 @@ class _BlockWriter:
         span_end = 0
         for start, end in zip(starts, [*starts[1:], len(sizes)], strict=True):
             if start == span_end:
-                span_start, span_end = start, int(block_numbers.searchsorted(block_numbers[start] + _BLOCKS_PER_GATHER))
+                end_number = block_numbers[start] + self._gathered_block_count
+                span_start, span_end = start, int(block_numbers.searchsorted(end_number))
                 span = copy_views(rows.gather_rows(start, span_end))
             if block_numbers[start] != self._open_block_number:
                 self._flush_block()

@@ -56,7 +56,7 @@ class Encoder:
         self._digests = np.zeros(0, np.uint64)
         self._spill_files = spill_files
         fields = cursor.get_transport(columns).plain_fields if options.compression in _PYARROW_CODECS else {}
-        self._pyarrow_names = [name for name, field in fields.items() if can_pyarrow_write(field)]
+        self._pyarrow_names = dict.fromkeys(name for name, field in fields.items() if can_pyarrow_write(field))
         self._duckdb_columns = tuple(column for column in columns if column.name not in self._pyarrow_names)
         has_text_codec = options.compression in CODEC_IDS
         self._text_names = [name for name, field in fields.items() if has_text_codec and is_text_field(field)]
@@ -132,7 +132,9 @@ class Encoder:
         narrow_names = [
             field.name
             for field in table.schema
-            if not pa.types.is_nested(field.type) and sizes[field.name] <= _MAX_STATISTICS_WIDTH * len(table)
+            if len(table)
+            and not pa.types.is_nested(field.type)
+            and sizes[field.name] <= _MAX_STATISTICS_WIDTH * len(table)
         ]
         stream = pa.BufferOutputStream()
         self._digests += digest_rows(table, self._column_indexes)

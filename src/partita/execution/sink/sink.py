@@ -99,7 +99,8 @@ def divide_into_files(batches: Batches, sink: Sink, key_range: KeyRange, pipelin
     columns = tuple(sink.columns[index] for index in indexes)
     encoder = _create_encoder(columns, sink, pipeline)
     column_indexes = {column.name: index for index, column in enumerate(sink.columns)}
-    key_indexes = {name: index for name, index in column_indexes.items() if index not in indexes}
+    omitted_indexes = set(range(len(sink.columns))).difference(indexes)
+    key_indexes = {name: index for name, index in column_indexes.items() if index in omitted_indexes}
     row_group_indexes, directory_check = itertools.count(), DirectoryCheck(keys, cursor)
 
     def write_until_full(
