@@ -12,6 +12,7 @@ from tools.chaos.history import (
     Event,
     Execution,
     Job,
+    Leftovers,
     LostFile,
     NodeExit,
     Observation,
@@ -19,7 +20,10 @@ from tools.chaos.history import (
     Takeover,
     TaskCommit,
     UncleanedJobs,
+    UnindexedJobs,
+    WriterList,
 )
+from tools.chaos.planted_errors import plant_errors
 
 REPORT = {
     "state": "committed",
@@ -84,8 +88,38 @@ SKIPPED: list[Event] = [
     COMPLETE,
     CONTENT,
 ]
+SHARDED: list[Event] = [replace(JOB, shard_hashes=("x", "y")), RUN, COMPLETE]
+UPDATES: list[Event] = [
+    *(Job(job_id, "/out", "update", ("--overwrite",), "update", "conflict") for job_id in "abc"),
+    *(build_command(job_id, "run", 0, 10, 0) for job_id in "ab"),
+    build_command("c", "run", 0, 10, 1, "conflict"),
+    build_command("c", "cancel", 11, 12, 0),
+    build_command("c", "wait", 13, 14, 4),
+]
+EARLIER_OVERWRITE: list[Event] = [
+    *COMMITTED,
+    replace(JOB, job_id="b", query_name="gated", options=("--overwrite",), allowed_error="conflict"),
+    build_command("b", "submit", -2, -1, 0),
+    *SECOND_OUTPUT[1:],
+]
+RESUMED_OVERWRITE = [
+    *EARLIER_OVERWRITE,
+    build_command("b", "wait", 12, 14, 1, "conflict"),
+    build_command("b", "resume", 15, 30, 0),
+]
+
+
+def build_listing(newer_job_count: int, *job_ids: str) -> Command:
+    job_ids += tuple(f"newer{index}" for index in range(newer_job_count))
+    return Command("", "list", 11, 12, 0, "", {"job_ids": job_ids})
+
 
 CORRECT_HISTORIES: dict[str, list[Event]] = {
+    "same shards": [*SHARDED, replace(CONTENT, shard_hashes=("x", "y"))],
+    "updates": [*UPDATES, WriterList("/out", ("b", "a"), 15)],
+    "overwrite resumed after a conflict": RESUMED_OVERWRITE,
+    "job listed": [*COMMITTED, build_listing(0, "a")],
+    "job older than the listed ones": [*COMMITTED, build_listing(20)],
     "refreshed": [*TABLE, *build_version("b", 1, "--overwrite", DIGEST)],
     "appended": [*TABLE, *APPEND],
     "new input refused": [*COMMITTED, build_command("a", "run_new_input", 11, 12, 6)],
@@ -129,6 +163,15 @@ CORRECT_HISTORIES: dict[str, list[Event]] = {
     "reader outage": [*COMMITTED, Observation("/out", "error", 21, 22), replace(COMPLETE, last_started_at=30)],
 }
 VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
+    "other shards": ("P2", [*SHARDED, replace(CONTENT, shard_hashes=("y", "x"))]),
+    "update lost": ("exactly once", [*UPDATES, WriterList("/out", ("a",), 15)]),
+    "update repeated": ("exactly once", [*UPDATES, WriterList("/out", ("a", "b", "b"), 15)]),
+    "failed update applied": ("exactly once", [*UPDATES, WriterList("/out", ("a", "b", "c"), 15)]),
+    "updates not read": ("exactly once", UPDATES),
+    "overwrite of an unseen commit": ("P1", [*EARLIER_OVERWRITE, build_command("b", "wait", 15, 30, 0)]),
+    "job not listed": ("job index", [*COMMITTED, build_listing(19)]),
+    "job not indexed": ("job index", [UnindexedJobs(("a",))]),
+    "listings remain": ("cleanup", [Leftovers(("/storage/jobs/a/listings",))]),
     "partial version": ("P1", [*TABLE, Observation("/table", "partial", 20, 21, version=0)]),
     "table vanished": ("P1", [*TABLE, Observation("/table", "absent", 20, 21)]),
     "version replaced": ("P1", [*TABLE, replace(TABLE[2], commit_id="other")]),
@@ -249,6 +292,11 @@ def test_correct_history_passes(name: str) -> None:
 def test_violation_is_reported(name: str) -> None:
     guarantee, events = VIOLATING_HISTORIES[name]
     assert guarantee in {violation.guarantee for violation in check_history(events)}
+
+
+def test_each_planted_error_is_reported() -> None:
+    results = plant_errors([*RESUMED_OVERWRITE, build_listing(0, "a", "b")])
+    assert len(results) == 7 and all(results.values())
 
 
 @pytest.mark.parametrize(("remainder_start", "guarantees"), [(5, []), (6, ["F3"]), (None, ["F3"])])

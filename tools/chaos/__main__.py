@@ -38,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     campaign.add_argument("directory", type=Path, help="a new directory on a local disk")
     campaign.add_argument("--seed", type=int, required=True)
     campaign.add_argument("--profile", choices=PROFILES, default="scaled")
-    campaign.add_argument("--duration", type=float, default=400, help="seconds of faults")
+    campaign.add_argument("--duration", type=float, default=340, help="seconds of faults")
     campaign.add_argument("--check-only", action="store_true", help="check the history that directory holds")
     prepare = actions.add_parser("prepare", help="compute the expected results with plain DuckDB")
     prepare.add_argument("data", type=Path)

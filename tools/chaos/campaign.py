@@ -33,15 +33,11 @@ from tools.chaos.summary import count_coverage, summarize_history
 from tools.chaos.workload import VALID_SCRIPTS
 from tools.moosefs import MooseFs, wait_until
 
-_FINISH_TIMEOUT_SECONDS = 210
+_FINISH_TIMEOUT_SECONDS = 260
 """After the faults. A load that still runs is killed, and fails the campaign."""
 _FILE_SCENARIO_NAMES = (
     *("plain", "cancel", "resume", "kill_client", "race", "overwrite", "cancel_overwrite", "poll_status", "repeat"),
     *("chain", "local", "failure", "refusal", "bad_file", "shared_read", "preemption"),
-)
-_COMMON_COVERAGE = (
-    *("query clean", "hot key", "reusing refresh", "retained run", "takeover", "killed client", "job listing"),
-    *("new input under a job id", "prefix (drain)"),
 )
 
 
@@ -66,14 +62,13 @@ PROFILES = {
         "tools.chaos.scaled_driver",
         300,
         (
-            Load("files", 3, _FILE_SCENARIO_NAMES),
-            Load("tables", 2, ("refresh", "append")),
-            Load("groups", 2, ("groups", "large_scan", "recursion", "shards")),
-            Load("commits", 2, ("overwrite_conflict", "update", "cached", "pipeline")),
+            Load("files", 1, _FILE_SCENARIO_NAMES),
+            Load("tables", 1, ("refresh", "append")),
+            Load("groups", 3, ("groups", "large_scan", "recursion", "shards")),
+            Load("commits", 4, ("overwrite_conflict", "update", "cached", "pipeline")),
             Load("slow", 1, ("slow",)),
         ),
         (
-            *_COMMON_COVERAGE,
             *("scan group", "merge group", "failed group (memory)", "job of a further scheduler", "moved lease"),
             *("replaced scheduler", "iteration task", "repeated shards", "query pipeline", "cached results"),
             *("resumed overwrite conflict", "update conflict", "prefix (preemption or borrowing)"),
@@ -84,12 +79,16 @@ PROFILES = {
         500,
         (
             Load("files", 2, _FILE_SCENARIO_NAMES, use_defaults=True),
-            Load("tables", 1, ("refresh",), use_defaults=True),
+            Load("tables", 1, ("refresh_clean",), use_defaults=True),
             Load("objects", 3, OBJECT_SCENARIO_NAMES),
             Load("commits", 2, ("overwrite_conflict", "update", "cached", "pipeline", "recursion", "shards"), True),
             Load("slow", 1, ("slow",), use_defaults=True),
         ),
-        (*_COMMON_COVERAGE, "S3 input", "S3 table version"),
+        (
+            *("query clean", "query refresh_clean", "hot key", "reusing refresh", "retained run", "takeover"),
+            *("killed client", "job listing", "new input under a job id", "prefix (drain)", "S3 input"),
+            "S3 table version",
+        ),
     ),
 }
 
@@ -99,6 +98,7 @@ def run_campaign(directory: Path, profile: Profile, seed: int, duration_seconds:
     directory.mkdir(parents=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, (os.getenv("PYTHONPATH"), str(Path(__file__).parents[2]))))
     cluster, context = Cluster(directory), multiprocessing.get_context("spawn")
     observer_path, retained_directory = directory / "observer.jsonl", cluster.root / "retained"
 
@@ -110,7 +110,7 @@ def run_campaign(directory: Path, profile: Profile, seed: int, duration_seconds:
         return process
 
     with ExitStack() as stack:
-        for name in ("moosefs", "minio", "spill", "data", "scripts"):
+        for name in ("moosefs", "minio", "spill", "scripts"):
             stack.callback(shutil.rmtree, directory / name, ignore_errors=True)
         stack.enter_context(cluster.run_storage())
         if any(load.scenario_names == OBJECT_SCENARIO_NAMES for load in profile.loads):

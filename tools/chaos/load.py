@@ -74,7 +74,7 @@ def get_scenario_type(scenario_name: str) -> type[Scenario]:
         return MechanismScenario
     if scenario_name in OBJECT_SCENARIO_NAMES:
         return ObjectScenario
-    return TableScenario if scenario_name in _TABLE_SCENARIO_WEIGHTS else Scenario
+    return TableScenario if scenario_name in (*_TABLE_SCENARIO_WEIGHTS, "refresh_clean") else Scenario
 
 
 def _find_uncleaned_jobs(storage_directory: Path, job_ids: Sequence[str]) -> tuple[str, ...]:

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import duckdb
@@ -31,6 +32,7 @@ _SHARD_OPTIONS = {
     ),
     "clean_shards": ("--shards", "7", "--shuffle-seed", "2"),
 }
+_PREEMPTION_INTERVAL_SECONDS = 20
 _SLEEP_FUNCTION = """import time
 
 def sleep_in_python(milliseconds: int) -> int | None:
@@ -67,7 +69,7 @@ def generate_data(data_directory: Path, file_count: int, rows_per_file: int, see
     run_generator("examples.generate_crawl", "slow", 160, 15)
     run_generator("examples.recipes.generate_data", "pipeline", 4, 250)
     id_query = f"SELECT CASE WHEN range < {file_count * rows_per_file} THEN range END AS id FROM range(70_000_000)"
-    duckdb.execute(f"COPY ({id_query}) TO '{data_directory}/ids.parquet'")
+    duckdb.execute(f"SET enable_progress_bar = false; COPY ({id_query}) TO '{data_directory}/ids.parquet'")
     workload.write_expected_digests(data_directory)
     for query_name, script in workload.SHARD_SCRIPTS.items():
         input_directory = _get_shard_input(data_directory, query_name)
@@ -123,14 +125,21 @@ class MechanismScenario(Scenario):
         self._run_plain("large_scan", options=["--late-materialization", "off"], result=expected)
 
     def _run_slow(self) -> None:
+        """Jobs of a higher priority arrive while its tasks hold the slots."""
         query_name = self._random.choice(["slow_sql", "slow_function"])
         data_directory = self._options.data_directory / "slow"
         page_paths = retry_on_storage_error(lambda: sorted((data_directory / "pages").iterdir()))
-        options = ["--var", "delay_ms=25", "--task-size", "1MB", "--late-materialization", "off"]
-        options += ["--priority", self._random.choice(["-4", "0"])]
+        options = ["--var", "delay_ms=25", "--task-size", "1MB", "--late-materialization", "off", "--priority", "-1"]
         options += self._write_functions(_SLEEP_FUNCTION) if query_name == "slow_function" else []
         expected = self._compute_digest(query_name, page_paths, {"delay_ms": 0})
-        self._run_plain(query_name, data_directory=data_directory, options=options, result=expected)
+        with ThreadPoolExecutor(1) as pool:
+            job = pool.submit(
+                self._run_plain, query_name, data_directory=data_directory, options=options, result=expected
+            )
+            while not wait([job], _PREEMPTION_INTERVAL_SECONDS).done:
+                suffix = f"urgent{self._random.randrange(10**6)}"
+                self._run_child(suffix, "url_counts", options=["--priority", "8", "--task-size", "1KB"])
+        job.result()
 
     def _run_cached(self) -> None:
         """Each job reads other files, half of which the previous one has read. The third has a new version."""

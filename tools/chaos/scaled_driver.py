@@ -1,6 +1,6 @@
 """The partita command with smaller size thresholds, so that megabytes on a few slots run as terabytes do.
 
-Its driver forms groups and merge levels, starts further schedulers, and logs why scheduler 0 requests each prefix.
+Its driver forms groups and merge levels, starts further schedulers, and logs why it requests each prefix.
 """
 
 import logging
@@ -9,6 +9,7 @@ import sys
 
 from msgspec.structs import replace
 
+from partita.driver import scheduler_process
 from partita.scheduler import config
 from partita.scheduler.commands import RequestPrefix
 from partita.scheduler.recovery import prefixes
@@ -43,4 +44,8 @@ if __name__ == "__main__":
     build_config = config.build_config
     config.build_config = lambda *arguments: replace(build_config(*arguments), **_FIELDS)
     prefixes.RequestPrefix = _create_logged_request
-    runpy.run_module("partita", run_name="__main__")
+    if len(sys.argv) > 1:
+        scheduler_process.__name__ = __spec__.name  # The module that the driver starts for each further scheduler.
+        runpy.run_module("partita", run_name="__main__")
+    else:
+        scheduler_process._run_process()

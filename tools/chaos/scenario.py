@@ -264,7 +264,10 @@ class Scenario:
         """A job that fails or is cancelled must leave the old output whole."""
         self._run_plain("host_statistics")
         self._record_content()
-        self._random.choice([self._run_cancel, self._run_failure])(options=["--overwrite"])
+        if self._random.choice([True, False]):
+            self._run_cancel(query_name=self._draw_single_output_query(), options=["--overwrite"])
+        else:
+            self._run_failure(options=["--overwrite"])
 
     def _run_failure(self, **definition: Any) -> None:
         job_id, arguments = self._define_job("failure", **definition)

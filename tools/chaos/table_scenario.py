@@ -29,9 +29,12 @@ class TableScenario(Scenario):
     def _remove_files(self) -> None:
         """The table stays until remove_table."""
 
-    def _run_refresh(self) -> None:
+    def _run_refresh_clean(self) -> None:
+        self._run_refresh("refresh_clean")
+
+    def _run_refresh(self, query_name: str | None = None) -> None:
         """Between two refreshes, files are added, removed and replaced, and the threshold may change."""
-        query_name = self._random.choice(["refresh_clean", *workload.REFRESH_SCRIPTS])
+        query_name = query_name or self._random.choice(["refresh_clean", *workload.REFRESH_SCRIPTS])
         unused_paths = self._list_page_paths()
         self._random.shuffle(unused_paths)
         sources = {f"first-{index}.parquet": unused_paths.pop() for index in range(len(unused_paths) // 2)}

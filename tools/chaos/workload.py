@@ -202,7 +202,8 @@ def read_expected_digests(data_directory: Path) -> dict[str, Digest]:
 
 
 def _connect() -> duckdb.DuckDBPyConnection:
-    return duckdb.connect(config={"preserve_insertion_order": False, "enable_external_file_cache": False})
+    connection = duckdb.connect(config={"preserve_insertion_order": False, "enable_external_file_cache": False})
+    return connection.execute("SET enable_progress_bar = false")
 
 
 def _compute_script_digest(connection: duckdb.DuckDBPyConnection, script: str) -> Digest:
