@@ -38,6 +38,7 @@ class SchedulerLoad(Record, frozen=True):
     """See SchedulerContext."""
     workers: list[LeasedWorker] = []
     """The active ones that have announced their environment."""
+    draining_ids: frozenset[str] = frozenset()
 
 
 class SyncRequest(Record, frozen=True, tag=True):
@@ -143,7 +144,9 @@ class LeaseBalancer:
                     if source and 0 in loads and (common_workers[source] or not loads[source].weight):
                         move_worker(source, worker, 0)
                 elif slot_counts[source] - worker.slot_count >= max(quotas[source], bool(loads[source].weight)):
-                    target = min(loads, key=lambda index: (slot_counts[index] + 1) / max(quotas[index], 1e-9))
+                    # A worker that has ended its connection to a scheduler must wait until that one has closed it.
+                    targets = (index for index, load in loads.items() if worker.worker_id not in load.draining_ids)
+                    target = min(targets, key=lambda index: (slot_counts[index] + 1) / max(quotas[index], 1e-9))
                     is_idle = 2 * worker.free_slot_count > worker.slot_count or not loads[source].weight
                     tolerance = 0 if is_idle else _QUOTA_TOLERANCE
                     if slot_counts[target] < quotas[target] * (1 - tolerance):

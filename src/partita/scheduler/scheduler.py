@@ -135,6 +135,7 @@ class Scheduler:
                 for key, worker in pool.active_workers.items()
                 if worker.environment_digest is not None
             ],
+            frozenset(key for key, worker in pool.workers.items() if worker.is_draining),
         )
 
     def get_creation_time(self, job_id: str) -> float:
