@@ -222,6 +222,17 @@ def test_task_that_started_during_a_hung_commit_runs_elsewhere(cluster):
     assert cluster.get_status().state == "committed"
 
 
+def test_returning_lease_counts_a_task_that_started_during_a_commit_once(cluster):
+    cluster.release_slot(cluster.list_running(worker_id="a")[0])
+    cluster.send_event(events.WorkerDraining("a"))
+    queue = cluster.queues["a"]
+    cluster.send_event(events.AssignmentsReturned("a", queue.remove_assignments(queue.list_attempt_ids())))
+    attempts = tuple(start.assignment.attempt for start in cluster.list_running(worker_id="a"))
+    cluster.send_event(events.LeaseReturned("a", attempts, queue.get_state()))
+    assert_each_task_ran_once(cluster)
+    assert [worker.busy_slot_count for worker in cluster.scheduler._pool.workers.values()] == [0, 0]
+
+
 def test_cancellation_starts_no_queued_assignment(cluster):
     cluster.get_store().commit_latest_decision(Cancellation("user", cluster.now))
     cluster.commands.clear()

@@ -153,6 +153,16 @@ def test_lock_of_a_removed_storage_directory_blocks_no_job(storage, other_storag
     assert (read_values(output_path), list_siblings(output_path)) == ([2], [])
 
 
+def test_write_probe_that_was_left_in_a_lock_blocks_no_job(other_storage, output_path, job):
+    """A job that cannot read the owner record probes the lock's directory, and can die before it removes the probe."""
+    interrupt_commit(job, BEFORE_FIRST_RENAME)
+    (lock_path,) = output_path.parent.glob(f"{layout.LOCK_PREFIX}*")
+    (lock_path / f"probe.0123456789abcdef{layout.TEMPORARY_SUFFIX}").touch()
+    assert finish_commit(job).state == "committed"
+    assert commit_job(submit_overwrite(other_storage, "other", output_path), [2]).state == "committed"
+    assert (read_values(output_path), list_siblings(output_path)) == ([2], [])
+
+
 def test_lock_with_a_damaged_record_is_named(other_storage, output_path, job):
     interrupt_commit(job, BEFORE_FIRST_RENAME)
     (record_path,) = output_path.parent.glob(f"{layout.LOCK_PREFIX}*/*")

@@ -351,9 +351,9 @@ class Scheduler:
             self._end_attempt(worker.worker_id, attempt_id)
         worker.is_draining, worker.has_queue = False, True
         self._pool.update_worker(worker)
-        self._adopt_attempts(
-            worker, [item for key, item in attempts.items() if key not in worker.attempts], event.queue
-        )
+        # One that started during its predecessor's commit is still in the scheduler's queue.
+        new_attempts = [item for key, item in attempts.items() if not self._find_reported_attempt(worker, key)]
+        self._adopt_attempts(worker, new_attempts, event.queue)
 
     def _adopt_attempts(self, worker: Worker, attempts: Iterable[Attempt], queue: QueueState | None) -> None:
         now = self._context.now

@@ -124,7 +124,11 @@ class OutputLock:
         self._owner = None
         parent.revalidate(self._name)
         with parent.open_directory(self._name) as directory:
-            for commit_id in filter(layout.TOKEN_PATTERN.fullmatch, directory.list_directory("")):
+            names = directory.list_directory("")
+            if all(name.endswith(layout.TEMPORARY_SUFFIX) for name in names):  # Readers of a record left write probes.
+                for name in names:
+                    directory.remove_file(name)
+            for commit_id in filter(layout.TOKEN_PATTERN.fullmatch, names):
                 data = read_recomputable_record(directory, commit_id) or b""
                 owner: _LockOwner = decode_record(commit_id, data, _LockOwner)
                 self._owner = owner
