@@ -18,12 +18,13 @@ demo: $(INSTALLED)
 test: $(INSTALLED)
 	$(BIN)/python -m pytest --numprocesses $$(nproc) --maxprocesses 12 --dist worksteal
 
-# The packages whose tests need few processes and no cluster.
-FAST_TESTS := $(addprefix tests/,chaos control duckdb_adapter files formats optimizer physical scheduler sources storage worker)
+# The packages with the cheapest tests, without their slowest files.
+FAST_TESTS := $(addprefix tests/,chaos control duckdb_adapter files formats optimizer storage worker)
+SLOW_FILES := formats/test_csv_random_files formats/test_multiline_csv optimizer/test_null_join_keys storage/test_stored_format
 
 test-fast: $(INSTALLED)
 	$(BIN)/python -m pytest --numprocesses $$(nproc) --maxprocesses 12 --dist worksteal $(FAST_TESTS) \
-		--ignore tests/scheduler/test_fixed_tasks.py
+		$(SLOW_FILES:%=--ignore tests/%.py)
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .
