@@ -51,12 +51,40 @@ The second inflation remains, because a bad file must be known before any of its
 With 1,500 columns, 32 MiB are chunks of 22 kB. At least 96 KiB per column took the job from 30.3 and 29.9 CPU s to 24.1 and 23.7; DuckDB takes 9.9.
 Python still has 28% of the samples, and a decoded batch is limited to 32 MiB. DuckDB has 14%, mostly for the value checks.
 
+### `ORDER BY` with 1,500 columns
+
+An exchange block of 256 KiB held 40 rows, and a small producer's block fewer. Each block is sliced, concatenated, serialized, decoded and cast
+column by column. The cast also searched a list of all names for each column, and so did two loops of the sink.
+A block now has at least 1 KiB per column, which changes no exchange of up to 16 columns. All runs had 6 cores of a loaded machine.
+
+| Input | Before: wall; CPU seconds | After |
+|---|---|---|
+| 170 MB in 20 files, one run, equal to DuckDB's output (2.9; 6) | 22.1; 76 | 19.0; 59 |
+| 680 MB in 4 files (DuckDB, once: 7.3) | 27.7, 28.9, 24.9; 105, 109, 106 | 20.9, 19.3, 20.2; 75, 73, 76 |
+| 2.7 GB in 16 files, one run | 80.6; 419 | 51.1; 235 |
+
+| 680 MB, single runs that vary by 30% | CPU seconds of the producers | Of the consumers |
+|---|---|---|
+| Before | 22 | 52 |
+| Without the quadratic loops, and casting only text columns | 36, which is noise: their code barely changed | 44 |
+| **Also 1 KiB per column** | 24 | 37 |
+| Instead 4 KiB per column. Not kept: it would enlarge the sparse reads of 5 to 64 columns. | 20 | 35 |
+| 1 KiB, and fewer queries per task for many columns. Not kept. | 24 | 36 |
+
+**It is still three to seven times slower than DuckDB.** DuckDB needs 0.25 s to parse, bind and run a query of 1,500 columns and ten rows, in time
+linear in the columns. Each task runs one, and each value check two. On the input of 170 MB, the checks have 57% of the producers' samples.
+In the consumers, DuckDB's sort has 28%. Sorting only the keys in DuckDB was not tried.
+
 ## What did not
 
 - **Another zstd binding.** `zstandard` with a reused context had 0.87 to 1.02 times the speed of PyArrow's codec, at levels 1 and 3.
   In `host_reputation`, compression is 44% of the tasks' time and decompression 12%.
 - **Copying all text of a partitioned output.** 21.7 and 21.0 CPU s, within the noise, and it would cost outputs of few partitions a copy.
 - **A cheaper query for the footers' statistics.** It takes 29 ms per source, 28 with a select list and 23 without the limit per file.
+- **glibc's `tcache_count=256` or `mxfast=0`.** `malloc` has a tenth of the samples with 1,500 columns, but their queries took 1.26 to 1.51 s against 1.26 and 1.29.
+- **Shortcuts per column.** A cached multiplier took a digest from 9.2 to 8.7 µs per array. Counting distinct numbers by sorting took 10 to 20 µs instead of 7 to 30.
+- **The garbage collector** takes 7 to 41 ms in the client, and 0.2% of the samples of 2,000 partitions.
+- **The footers' query without DuckDB's optimizer** saves 2 to 9 ms per source, and was not built.
 - **A failed import in each type inference of PyArrow** was a wrong guess. A logging finder saw none in the executors.
 
 ## What remains
@@ -64,6 +92,9 @@ Python still has 28% of the samples, and a decoded batch is limited to 32 MiB. D
 - **TPC-H** has no dominant cost. At scale 2, planning takes 0.15 to 0.45 s per query, as long as DuckDB's whole query. Each of up to
   twelve stages adds 30 to 50 ms. A task with few rows costs 10 to 30 ms, in DuckDB's parser and binder, two views and three fsyncs.
   DuckDB's code has 43% of the executors' samples. On a shared cluster, Q4 and Q10 exchange `lineitem` in retained stages.
+  At scale 3 on 6 cores, planning alone took 6.2 s and DuckDB's 22 queries 5.2 s. The cores were idle for half of the run.
+  A scan has up to 30 tasks of 50 to 70 ms. With tasks of 128 MiB, the tasks used 67 and 69 CPU s instead of 86 and 90, and the jobs took
+  37 and 51 s instead of 39 and 55, beside other processes. The sizing is unchanged, and needs a comparison on an idle machine.
 - **CSV planning** reads 20,480 rows of ten files on one thread, which for web pages is 800 MB.
 - **An output file** costs about 7 ms beside its compression, spread over PyArrow's writer, Thrift in Python and the digests.
 - **2,000 partitions** of 1 GB take 40 CPU s, of which the last stage takes 28. With a fifth of the rows it takes 16, so a file costs 6 to 7 ms.

@@ -133,3 +133,35 @@ None of these was committed.
 | Removing local exchange files on 8 threads | 0.09 to 0.11 against 0.12 to 0.17 s for 600 MB |
 
 The variants with huge pages and lower thresholds had no compiled bytecode, which added a little to their start-up.
+
+## No regression since 0.6.0
+
+A median of 0.8 times DuckDB's speed, where 0.5.0 had 1.2, looked like a regression. 29 of the jobs ran once each on DuckDB, 707dfd4 and
+b3147a14 in turn, on 6 cores of a loaded machine, over a crawl of 1.4 GB and a web corpus of 1.6 GB. Their outputs were not compared.
+
+| Median of the jobs | |
+|---|---|
+| Wall time of b3147a14 over 707dfd4 | 0.97 |
+| The same for the tasks' CPU time | 1.01 |
+| Speedup over DuckDB: 707dfd4; b3147a14 | 1.03; 0.99 |
+| Seconds outside any stage; of the whole command | 1.4; 10.0 |
+
+Five jobs took over 1.1 times as long as with 707dfd4, at least four of them while a profiler shared the cores. They ran again with 3f148ff3.
+The outputs of the first three rows were equal.
+
+| Wall seconds | 707dfd4 | 3f148ff3 |
+|---|---|---|
+| `clean` | 6.8, 6.4, 5.9 | 6.0, 5.6, 6.7 |
+| `capture_count` | 10.0, 9.7, 10.4 | 9.9, 9.9, 10.9 |
+| `joined_weight` | 10.4, 9.6, 10.3 | 9.4, 10.0, 10.8 |
+| `word_heuristics` | 11.3, 12.3 | 10.6, 11.5 |
+| `longest_text` | 18.2, 19.0 | 18.8, 20.4 |
+| Web `host_cap`, beside other processes | 8.7, 10.5, 15.7, 15.2, 18.2 | 10.0, 11.4, 16.3, 15.4, 18.5 |
+
+The last two were slower in every pair. In its last three pairs, the tasks of `host_cap` used 0 to 5% more CPU time, and no cause was found.
+
+Both versions miss 1.2 at this size. The 1.2 came from 5 to 6 GB, where the same 1.4 s weigh less. 0.5.0 itself did not run.
+
+**What stands in the way.** Before the first task, imports take 0.36 s and planning 0.2 to 1.3 s. Of planning, the footers take 16 to 51 ms per source,
+the samples 80 to 450 ms, and the search for late materialization up to 0.55 s under `ORDER BY`. Deleting the exchanges takes up to 0.2 s after the commit.
+Five of the slowest jobs were profiled: the codecs and DuckDB's queries lead, and no line of NumPy or Python exceeds 3% of the tasks' samples.

@@ -23,3 +23,24 @@ No text of either corpus has an `@`, so that row is the best case. If all had on
 
 `(?i)` was rejected for `ILIKE`: it equates U+017F with `s`, which `lower` does not. A test enumerates all code points for
 the two whose lower case is ASCII. The rewrites depend on no estimate, so they change no fingerprint between nights.
+
+## `trim`
+
+`trim` and `rtrim` with one argument decode the whole string, which costs about as much as compressing it. `ltrim` stops early, and
+a regular expression that is anchored at the end removes the rest. A test compares its 17 space characters with DuckDB's over all code points.
+
+| Nanoseconds per value | `trim` | `ltrim` and the expression | The same, only above 64 bytes |
+|---|---|---|---|
+| Web text, 3.3 kB | 16,565 | 7,272 | 6,889 |
+| ASCII text, 3.9 kB | 20,815 | 1,580 | 1,806 |
+| Titles, 70 bytes | 160 | 275 | 297 |
+| URLs, 62 bytes | 354 | 147 | 303 |
+| Language codes | 37 | 112 | 40 |
+
+So a column's values of up to 256 bytes keep `trim`. A computed argument always gets the expression, which costs a short value about 0.1 µs.
+
+| Wall; CPU seconds on 6 cores, with equal outputs | Before | After |
+|---|---|---|
+| Copy `trim(text)` of 1.4 GB of ASCII (DuckDB: 6.8, 7.0, 6.7) | 7.1, 6.8, 6.8; 37 | 4.7, 4.5, 4.6; 24 |
+| The same for 1.6 GB of the web corpus | 7.4, 7.5, 7.3; 40 | 6.1, 6.2, 6.2; 33 |
+| Web `short_documents`, which trims only short texts | 3.5, 3.7; 16 | 3.5, 3.5; 16 |
