@@ -339,7 +339,8 @@ class Worker:
         except StorageUnavailableError as error:
             path = getattr(error.__cause__, "filename", None)
             name = path and path.rpartition("/")[2]
-            paths = (file.path for file in list_intermediate_files(assignment.task) if file.path.endswith(f"/{name}"))
+            suffix = path and "/".join(path.split("/")[-2:])  # The files of two retained runs can have equal names.
+            paths = (file.path for file in list_intermediate_files(assignment.task) if file.path.endswith(f"/{suffix}"))
             return AttemptFailure("storage", str(error), next(paths, name))
 
     @translate_storage_errors()
