@@ -31,7 +31,7 @@ from partita.control.messages import (
 )
 from partita.control.process import run_in_thread, run_until_first_exits
 from partita.control.storage_health import WriteProbe
-from partita.control.threads import start_daemon_call
+from partita.control.threads import Result, start_daemon_call
 from partita.driver.activity import ActivityPublisher
 from partita.driver.call_queue import CallQueue
 from partita.driver.computations import ComputationQueue
@@ -328,7 +328,7 @@ class ActiveDriver:
     async def _recover_job(self, command: StorageCommand) -> None:
         """Starts a job's first command, and marks the job until the work that follows from its records is done."""
         store = JobStore(self.storage, command.job_id, command.submission_id)
-        crashes = await run_in_thread(count_crashes, store)
+        crashes = await self._start_call(count_crashes, store)
         if crashes.has_failed_job:
             self.notify_job(command.job_id)
             return
@@ -342,18 +342,20 @@ class ActiveDriver:
                     stack.callback(self._recovery_lock.release)
             if self._outcome.done():
                 return
-            await run_in_thread(mark_recovery, store, True)
+            await self._start_call(mark_recovery, store, True)
             self._start_storage_command(command)
             while not self._outcome.done() and self.scheduler.is_job_busy(command.job_id):
                 await asyncio.sleep(_RECOVERY_POLL_SECONDS)
-            await run_in_thread(mark_recovery, store, False)
+            await self._start_call(mark_recovery, store, False)
 
     def _start_storage_command(self, command: StorageCommand) -> None:
         is_long = isinstance(command, CommitJob | DeleteFiles | FinalizeJob | LinkSavedFiles)
         is_isolated = isinstance(command, PublishOutput | FinalizeJob) and command.job_id in self._isolated_job_ids
         uses_subprocess = is_isolated or (is_long and self._is_cluster_large())
-        call = start_daemon_call(self._run_storage_command, command, uses_subprocess, starter=self._thread_starter)
-        self._track_storage_call(asyncio.wrap_future(call))
+        self._track_storage_call(self._start_call(self._run_storage_command, command, uses_subprocess))
+
+    def _start_call(self, function: Callable[..., Result], *arguments: object) -> asyncio.Future[Result]:
+        return asyncio.wrap_future(start_daemon_call(function, *arguments, starter=self._thread_starter))
 
     def _run_storage_command(self, command: StorageCommand, uses_subprocess: bool) -> Event:
         """If no failure of the job could end the command's exceptions, it is repeated, and only its job stalls."""
