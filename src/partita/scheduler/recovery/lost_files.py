@@ -74,7 +74,8 @@ class LossDetector:
         command = event.command
         paths = self._list_expired_suspects() if isinstance(command, ProbeStorage) else event.lost_paths
         if isinstance(command, CheckFile):
-            self._suspects.pop(command.path, None)
+            if (suspect := self._suspects.pop(command.path, None)) and not paths:
+                self._context.passed_file_checks.append((suspect.checked_since, self._context.now))
             if len(self._cleared_at) >= _MAX_CLEARED_READ_COUNT:
                 self._cleared_at.clear()
             self._cleared_at[command.path, command.byte_range] = self._context.now
@@ -103,10 +104,14 @@ class LossDetector:
                 self._unsampled_paths = self._graph.list_needed_paths()
                 self.sample_other_files()
         self._probed_at = now
+        # A check may wait for a thread until the earlier checks have ended, which says nothing about its own file.
+        checks, min_end = self._context.passed_file_checks, now - config.file_check_seconds
+        queued_since = min((issued_at for issued_at, ended_at in checks if ended_at > min_end), default=math.inf)
         paths = tuple(
             path
             for path, suspect in self._suspects.items()
-            if now - suspect.unreadable_since >= config.lost_file_seconds
+            if suspect.checked_since < queued_since
+            and now - suspect.unreadable_since >= config.lost_file_seconds
             and now - max(suspect.checked_since, self._writable_since) >= config.file_check_seconds
         )
         for path in paths:

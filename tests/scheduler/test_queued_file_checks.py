@@ -1,0 +1,41 @@
+"""The driver has few threads for file checks, so on a saturated file service a check waits long before it starts."""
+
+from partita.scheduler.commands import CheckFile
+from tests.scheduler import plans
+from tests.scheduler.fake_cluster import JOB_ID, FakeCluster
+
+FILE_COUNT = 20
+CHECK_SECONDS = 4
+
+
+def report_blocked_reads(cluster: FakeCluster, job_id: str = JOB_ID) -> list[str]:
+    """A worker reports one read of each of FILE_COUNT intact files, and the driver's checks are held."""
+    cluster.submit_job(plans.build_shuffle_plan(), job_id=job_id, file_count=64)
+    start = cluster.run_to_set("stage1")
+    paths = [file.path for file in start.assignment.task.exchange_files["rows"]][:FILE_COUNT]
+    cluster.held_command_types = (CheckFile,)
+    for path in paths:
+        cluster.blocked_reads[start.worker_id] = (start, path, cluster.now - 30)
+        cluster.advance_time(0.5)
+    cluster.blocked_reads.clear()
+    assert len(paths) == FILE_COUNT
+    return paths
+
+
+def finish_checks_in_order(cluster: FakeCluster, count: int) -> None:
+    for _ in range(count):
+        cluster.send_event(cluster.run_command(cluster.held_commands.pop(0)))
+        cluster.advance_time(CHECK_SECONDS)
+
+
+def test_file_whose_check_waits_in_an_advancing_queue_is_not_lost(cluster):
+    report_blocked_reads(cluster)
+    finish_checks_in_order(cluster, FILE_COUNT)
+    assert cluster.get_status().recomputed_task_count == 0
+
+
+def test_file_whose_check_blocks_is_lost_although_later_checks_finish(cluster):
+    paths = report_blocked_reads(cluster)
+    assert cluster.held_commands.pop(0).path == paths[0]
+    finish_checks_in_order(cluster, FILE_COUNT // 2)
+    assert cluster.get_status().recomputed_task_count == 1
