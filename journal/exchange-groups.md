@@ -80,7 +80,7 @@ so they are formed only on a network mount, and by price.
 
 ## Open
 
-- Whether groups of 32 slots beat levels on 400 machines. [On 12 machines of 8](exchange-on-machines.md), they lost, or tied if opens were slow. A stage of one wave waits for its slowest worker, and
+- Whether groups of 32 slots beat levels on 400 machines. [On 12 machines of 8](exchange-on-machines.md), they lost, or tied if opens were slow. On 24 with a saturated metadata server, they won by a fifth. A stage of one wave waits for its slowest worker, and
   a lost worker costs one group's duration, about 40 s. Levels alone are a641af26, or `min_group_slot_count` above any worker's slots.
 - Groups of two waves would let one group's copies fill the slots of another's last merges, for twice the local disk.
 

@@ -1,5 +1,7 @@
 # Groups against merge levels on separate machines
 
+Groups lost on 12 workers, and [won on 24 with a saturated metadata server](#second-comparison-a-saturated-metadata-server). Both mechanisms stay.
+
 ## Question
 
 Does [exchanging by machine](exchange-groups.md) beat [repriced merge levels](open-price.md) on a real file service, with its stragglers?
@@ -139,3 +141,52 @@ The master, the chunkservers and the mounts are real.
 5. The same layouts run without the limit, to check the choice where opens are cheap.
 
 Expected: groups win by about a fifth with the limit, and lose without it. The scheduler overestimates the rate, because it measures only opens of input files.
+
+### Answer
+
+**Groups won five of six pairs and tied one, so they stay.** The medians of all six are 68.1 against 85.2 s.
+
+**The three planned rounds missed rule 3.** Their median was 14% lower, but the first round was a tie, at 80.69 s each. I then added three pairs with the
+fixed scheduler, and announced them before they ran. They met the rule, with 24%. Groups stay on the weaker ground that they do win somewhere.
+
+| | |
+|---|---|
+| Machines | Virtual: 24 workers of 8 cores, 18 chunkservers of 3, and a master and a driver of 4. Traffic passes through tunnels, with round trips of 2 ms or more. The hosts took 5 to 10% of the workers' time, and processor speeds can differ by a factor of two. |
+| Input | `generate:1152:250000:0.05 --seed 81457`: 288 million pages of 35 GB, 5% with one URL, and 144 million blocked keys. The job writes 52 million rows, 13 GB. |
+| Job | 6438dfcd, with `--late-materialization=on` and `request_rate=1500`. Storage and check are as above. All 27 finished jobs were exact. |
+| Layouts | Groups and levels both have `config.tail_task_bytes=1073741824`, and levels also `config.min_group_slot_count=99`. |
+
+| Layout | Wall seconds | Until the last stage | Last stage | Opens, thousands | Exchange GB |
+|---|---|---|---|---|---|
+| Plain copy, which writes 10 GB | 16.4, 13.1, 22.3 | | | | |
+| 707dfd4, two runs | Stopped after 400 and 125 | | | | |
+| Levels | 80.7, 83.8, 73.5 | 60.6, 62.0, 53.6 | 18.1, 15.5, 15.9 | 10 to 11 | 46 |
+| Groups | 80.7, 69.7, 64.7 | 52.5, 50.2, 48.9 | 26.9, 19.0, 14.1 | 10 | 27 |
+| The scheduler's choice | 86.8, 79.7, 75.5 | 62.6, 50.8, 43.0 | 22.6, 27.2, 29.1 | 11 | 27 to 32 |
+| Its choice after the fix below, in rounds 2 and 3 | 69.7, 82.7 | 50.0, 56.5 | 18.4, 23.5 | 10 to 11 | 27 |
+| The same, in the added pairs | 73.8, 64.8, 66.5 | 52.0, 43.6, 49.1 | 20.2, 16.3, 14.6 | 10 to 11 | 27 to 32 |
+| After the fix, with groups off | 86.6, 88.8, 88.0 | 65.8, 68.5, 66.9 | 18.7, 18.5, 19.1 | 10 to 12 | 42 to 46 |
+
+- **Groups save a pass, not opens,** which I had guessed wrong. Levels reach as few opens by a merge of 11 to 19 s on a quarter of the slots. The 24 scan groups take 20 to 28 s, and 384 scan tasks 21 to 24 s.
+- **The tie came from the last stage,** whose tasks are the same in both layouts, although the blocklist's run is merged beside them. Groups reached it 5 to 25 s earlier in all six pairs.
+- **The pilots** took 81.7, 82.9 and 67.8 s with groups, and 102.1, 101.0, 113.5 and 89.7 s with levels. The best setting of both was a task size, not a price of an open, and levels got a fourth try.
+- **Without the limit,** the scheduler chose direct reads with 127,000 opens and took 59.2 s. Levels took 60.1 s, and groups 54.1 s. These are single runs, through the relay, so step 5 is undecided.
+
+### The scheduler's choice
+
+It chose scan groups in every run with the limit, but its median was 14% above the fastest layout's. Its last stage had two to four waves, because the size
+of a stage's last tasks followed the latency of an idle server only. Now a wave computes for as long as the measured server delays its tasks, at 16 opens each. A server of the nominal rate changes nothing.
+
+The last stage fell from 27.2 to 18.4 s, and the job from 79.7 to 69.7 s, which equals the fastest layout (medians of three and five runs). Of the two pairs that alternated, the fix
+won one by 10 s and lost one by 7 s, in the key stages, although its last stage was 9 and 6 s shorter. Stages with Python functions keep their small last tasks.
+
+### Why 707dfd4 did not finish
+
+Its 198 readers opened up to 960 files each, and it then [took intact files for lost](lost-files.md#checks-that-wait-in-a-queue): 1,500 recomputations in the first run, and 373 in the second.
+I omitted the third. The later commits had the same defect, but made too few opens here to meet it.
+
+### What this does not show
+
+- Groups of 32 slots, or one wave that waits for the slowest of 400 machines.
+- The pages' retained run, which this input is too narrow to get.
+- A real master at its limit. The relay serves the mounts round-robin, and charges every request the same.

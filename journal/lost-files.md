@@ -107,6 +107,20 @@ every second kill. All outputs were exact.
 Left: with one copy, a server that is frozen for over 41 s causes recomputations that its return would have made needless. A
 driver that never lives for 8 s reaches no verdict on a blocked file.
 
+## Checks that wait in a queue
+
+[With a saturated metadata server](exchange-on-machines.md#why-707dfd4-did-not-finish), 707dfd4 recomputed 1,500 tasks in 400 s, although no file was lost. Workers report every read that
+takes 5 s, and the driver queues up to 128 checks for six threads. The 41 s and the 7 s both ran while a check only waited for its thread. Each verdict then
+stopped the readers, which began their opens again. I inferred this cause from the log and the code, and reproduced it with the real scheduler and a held queue: 19 of 20 intact files were recomputed.
+
+| Option | Verdict |
+|---|---|
+| Count the 7 s from the start of the read | Six blocked checks would postpone all others by the mount's timeouts. Not built. |
+| Fewer suspects | Jobs share the threads, and files that are lost together would be found in several rounds. Not built. |
+| **No verdict while an earlier check, of any job, has found its file intact in the last 7 s** | The queue then advances. A check that blocks is overtaken, and expires as before. |
+
+Left: a server so slow that no check ends within 7 s, while writes succeed every 5 s, still causes recomputations.
+
 ## Rules and limits
 
 The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
@@ -118,7 +132,7 @@ Workers report each read that fails or has blocked for 5 s, and the driver repea
 |---|---|
 | The driver finds it missing, or of another size | At once |
 | The driver's read gives an I/O error three times, each followed by a successful write | Three of the mount's timeouts |
-| The read has not succeeded for 41 s, including 7 s in which the driver tried it and could write | Under a minute, whatever the mount's timeout |
+| The read has not succeeded for 41 s, including 7 s in which the driver tried it, could write, and finished no earlier check | Under a minute, whatever the mount's timeout |
 | Two workers find a wrong checksum, or one finds it twice and no other can run the task | One retry |
 
 Workers keep the age of a blocked read, so a takeover restarts only the last 7 s. An outage causes no recomputation, but a

@@ -82,7 +82,7 @@ metadata server of limited rate. **These are a model's seconds**, on three cores
 **Wrong guesses.** I first charged a deferred run's opens to the consumers, which then waited for it (23.5 s until the fetch). Then the scan counted on a merge level that its
 consumers declined for their margin of 3 s: 394 scan tasks, and 38 s for the job, which was worse than before.
 
-**Scan groups stay, for large clusters only.** They have won no real run, and tie with ordinary tasks in the model above. They are now priced with a wait for the slowest worker,
+**Scan groups stay, for large clusters only.** They won only [with a saturated metadata server](exchange-on-machines.md#second-comparison-a-saturated-metadata-server), and tie with ordinary tasks in the model above. They are now priced with a wait for the slowest worker,
 and were chosen for 10 GB only with the slow server. Their case is 200 TB on workers of 32 slots, where they halve the exchange traffic in [a model](exchange-groups.md). No real run has had such workers or such data.
 
 **What stands in the way.** The three remaining stages each take 3.5 to 10 s, of which about 2.5 s are the slowest task's fsyncs in this model, and a task opens all files before it computes.
