@@ -8,7 +8,7 @@ from partita.scheduler.config import MEBIBYTE, SchedulerConfig, build_config
 from partita.scheduler.sizing.merging import MergePlanner
 from partita.scheduler.sizing.pricing import Capacity
 from partita.scheduler.sizing.scan_layout import ScanPricer
-from partita.scheduler.sizing.sizing import limit_retained_scan_count
+from partita.scheduler.sizing.sizing import choose_task_sizes, limit_retained_scan_count
 from partita.scheduler.sizing.stage_planner import StagePlanner
 from partita.scheduler.storage_measurement import measure_wait_seconds_per_byte
 from tests.scheduler import plans
@@ -57,6 +57,13 @@ def test_snapshot_measures_the_rate_of_opens(
     config = record_first_planner(tmp_path, monkeypatch, config, file_count, opens_per_second).config
     assert config.opens_per_second == pytest.approx(expected_rate, rel=0.01)
     assert config.min_merge_open_count / config.opens_per_second == pytest.approx(10_000 / 12_000, rel=0.01)
+
+
+@pytest.mark.parametrize(("opens_per_second", "expected_wave_count"), [(50_000, 5), (200, 1)])
+def test_slow_server_gets_fewer_waves(tmp_path, monkeypatch, opens_per_second, expected_wave_count):
+    config = SchedulerConfig(is_storage_remote=True)
+    config = record_first_planner(tmp_path, monkeypatch, config, 1200, opens_per_second).config
+    assert len(choose_task_sizes(64 * 200 * MEBIBYTE, 64, config.max_task_bytes, config)) == 64 * expected_wave_count
 
 
 @pytest.mark.parametrize(("lookup_seconds", "expected_seconds"), [(0.01, 3), (0.0001, 10_000 / 12_000)])

@@ -55,13 +55,11 @@ class TaskPlanner:
                 elif capacity := pool.get_group(task_set).get_capacity() or pool.get_capacity():
                     self.slot_count = capacity.slot_count
                     planner = StagePlanner(self._graph.plan, self._spec.settings, capacity, self._context.config)
-                    planner = planner if task_set.is_fixed else apply_measured_task_cost(planner, self._graph)
                     if task_set.is_fixed:
                         planner = apply_nominal_capacity(planner, task_set.get_resolved())
-                    elif not task_set.requirements.versions:  # The bytes do not tell how long a function takes.
+                    else:
                         total_bytes = sum(item.total_bytes for item in task_set.get_resolved().profiles.values())
-                        planner = self.fit_to_cluster(planner, total_bytes)
-                    planner = planner if task_set.is_fixed else apply_measured_storage(planner, self._graph)
+                        planner = self.fit_planner(planner, task_set, total_bytes)
                     stage = self._graph.find_retained_stage(task_set)
                     selection = stage.selection if stage else None
                     arguments = planner, task_set.get_resolved(), task_set.planned_end, selection
@@ -82,7 +80,14 @@ class TaskPlanner:
         record = TaskSplit(task.task_id, task.generation, encode_decision(children))
         self._requests.issue(CommitSplit(self._spec.job_id, record), self._context.now)
 
-    def fit_to_cluster(self, planner: StagePlanner, total_bytes: float) -> StagePlanner:
+    def fit_planner(self, planner: StagePlanner, task_set: TaskSet, total_bytes: float) -> StagePlanner:
+        """Adapts planner to the cluster and the measured storage, for a task_set of total_bytes."""
+        planner, has_functions = apply_measured_task_cost(planner, self._graph), bool(task_set.requirements.versions)
+        if not has_functions:  # The bytes do not tell how long a function takes.
+            planner = self._fit_to_cluster(planner, total_bytes)
+        return apply_measured_storage(planner, self._graph, has_functions)
+
+    def _fit_to_cluster(self, planner: StagePlanner, total_bytes: float) -> StagePlanner:
         """Plans for the job's share of the whole cluster, because the scheduler's lease follows its tasks."""
         own_sizes, job_size = self._context.job_sizes, self._context.job_sizes[self._spec.job_id]
         own_count, job_count = (

@@ -38,14 +38,20 @@ def apply_measured_task_cost(planner: StagePlanner, graph: JobGraph) -> StagePla
     return replace(planner, config=msgspec.structs.replace(config, tail_task_bytes=tail_task_bytes))
 
 
-def apply_measured_storage(planner: StagePlanner, graph: JobGraph) -> StagePlanner:
-    """Only a network mount changes the rate of opens and the latency of a stage."""
+def apply_measured_storage(planner: StagePlanner, graph: JobGraph, has_functions: bool) -> StagePlanner:
+    """Only a network mount changes the rate of opens and the latency of a stage.
+
+    If the stage has_functions, its bytes do not tell how long a task takes, so its last tasks stay small.
+    """
     config, capacity, stage_seconds = planner.config, planner.capacity, _NOMINAL_STAGE_SECONDS
     if config.is_storage_remote:
         snapshot_sets = _list_measuring_sets(graph)
         file_count = sum(graph.plan.sources[item.plan_index].file_count for item in snapshot_sets)
         stage_seconds = _measure_stage_seconds(snapshot_sets, config.lookup_seconds)
         config = _limit_open_rate(config, _measure_open_rate(snapshot_sets, file_count, capacity.slot_count, config))
+        if not has_functions:
+            added_open_seconds = 1 / config.opens_per_second - 1 / planner.config.opens_per_second
+            config = _grow_tail_tasks(config, capacity.slot_count, added_open_seconds)
     scan_metrics = [
         task_set.statistics.metrics
         for task_set, stage in zip(graph.stage_sets, graph.plan.stages, strict=True)
@@ -74,6 +80,13 @@ def _limit_open_rate(config: SchedulerConfig, opens_per_second: float) -> Schedu
         opens_per_second=math.ceil(config.opens_per_second * share),
         min_merge_open_count=math.ceil(config.min_merge_open_count * share),
     )
+
+
+def _grow_tail_tasks(config: SchedulerConfig, slot_count: int, added_open_seconds: float) -> SchedulerConfig:
+    """A wave must compute for as long as a slow server delays its tasks (journal/exchange-on-machines.md)."""
+    wave_seconds = slot_count * config.task_cost_open_count * added_open_seconds
+    tail_task_bytes = max(config.tail_task_bytes, round(wave_seconds * config.key_bytes_per_second))
+    return msgspec.structs.replace(config, tail_task_bytes=tail_task_bytes)
 
 
 def _measure_open_rate(

@@ -67,8 +67,7 @@ class Prefetcher:
         if snapshot and (capacity := scan.worker_group.get_capacity()):
             scan.is_prefetched = True
             planner = StagePlanner(run.graph.plan, run.spec.settings, capacity, self._context.config)
-            if not scan.task_set.requirements.versions:
-                planner = run.planner.fit_to_cluster(planner, snapshot.source_index.size_bytes)
+            planner = run.planner.fit_planner(planner, scan.task_set, snapshot.source_index.size_bytes)
             fetch = InputResults(set_input.declaration, snapshot, ())
             list_ranges = partial(_list_first_ranges, planner, scan.task_set.plan_index, fetch)
             run.requests.compute(list_ranges, partial(self._assign_ranges, run.spec.job_id, scan))
