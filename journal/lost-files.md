@@ -111,15 +111,20 @@ driver that never lives for 8 s reaches no verdict on a blocked file.
 
 [With a saturated metadata server](exchange-on-machines.md#why-707dfd4-did-not-finish), 707dfd4 recomputed 1,500 tasks in 400 s, although no file was lost. Workers report every read that
 takes 5 s, and the driver queues up to 128 checks for six threads. The 41 s and the 7 s both ran while a check only waited for its thread. Each verdict then
-stopped the readers, which began their opens again. I inferred this cause from the log and the code, and reproduced it with the real scheduler and a held queue: 19 of 20 intact files were recomputed.
+stopped the readers, which began their opens again.
+
+The runs below use a local MooseFS behind `tools.metadata_rate_limit` at 124 requests a second, and 16 tasks that read 300 files directly. A full queue took about 100 s there.
+Each option ran once, on an overloaded machine, and was stopped after 330 s.
 
 | Option | Verdict |
 |---|---|
+| As before | 457 recomputations, and no reader finished. None if the driver's mount bypassed the limit. |
 | Count the 7 s from the start of the read | Six blocked checks would postpone all others by the mount's timeouts. Not built. |
 | Fewer suspects | Jobs share the threads, and files that are lost together would be found in several rounds. Not built. |
-| **No verdict while an earlier check, of any job, has found its file intact in the last 7 s** | The queue then advances. A check that blocks is overtaken, and expires as before. |
+| **No verdict while an earlier check, of any job, has found its file intact in the last 7 s** | 19 recomputations, probably because checks also overtake each other. A check that blocks expires as before. |
+| **That, and eight times the duration of a recent write probe if it exceeds 7 s** | No recomputation, and all readers finished. Probes took 3 to 5 s. Not run by itself. |
 
-Left: a server so slow that no check ends within 7 s, while writes succeed every 5 s, still causes recomputations.
+On a saturated server, the verdict on a file that is really lost now waits for the queue, and then for up to 40 s instead of 7.
 
 ## Rules and limits
 
@@ -132,7 +137,7 @@ Workers report each read that fails or has blocked for 5 s, and the driver repea
 |---|---|
 | The driver finds it missing, or of another size | At once |
 | The driver's read gives an I/O error three times, each followed by a successful write | Three of the mount's timeouts |
-| The read has not succeeded for 41 s, including 7 s in which the driver tried it, could write, and finished no earlier check | Under a minute, whatever the mount's timeout |
+| The read has not succeeded for 41 s, including 7 s in which the driver tried it, could write, and finished no earlier check. Slow writes extend the 7 s. | Under a minute unless the server is saturated, whatever the mount's timeout |
 | Two workers find a wrong checksum, or one finds it twice and no other can run the task | One retry |
 
 Workers keep the age of a blocked read, so a takeover restarts only the last 7 s. An outage causes no recomputation, but a

@@ -1,21 +1,21 @@
 """The driver has few threads for file checks, so on a saturated file service a check waits long before it starts."""
 
-from partita.scheduler.commands import CheckFile
+from partita.scheduler.commands import CheckFile, ProbeStorage
 from tests.scheduler import plans
-from tests.scheduler.fake_cluster import JOB_ID, FakeCluster
+from tests.scheduler.fake_cluster import FakeCluster
 
-FILE_COUNT = 20
+FILE_COUNT = 8
 CHECK_SECONDS = 4
 
 
-def report_blocked_reads(cluster: FakeCluster, job_id: str = JOB_ID) -> list[str]:
+def report_blocked_reads(cluster: FakeCluster) -> list[str]:
     """A worker reports one read of each of FILE_COUNT intact files, and the driver's checks are held."""
-    cluster.submit_job(plans.build_shuffle_plan(), job_id=job_id, file_count=64)
+    cluster.submit_job(plans.build_shuffle_plan(), file_count=16)
     start = cluster.run_to_set("stage1")
     paths = [file.path for file in start.assignment.task.exchange_files["rows"]][:FILE_COUNT]
     cluster.held_command_types = (CheckFile,)
     for path in paths:
-        cluster.blocked_reads[start.worker_id] = (start, path, cluster.now - 30)
+        cluster.blocked_reads[start.worker_id] = (start, path, cluster.now - 35)
         cluster.advance_time(0.5)
     cluster.blocked_reads.clear()
     assert len(paths) == FILE_COUNT
@@ -39,3 +39,21 @@ def test_file_whose_check_blocks_is_lost_although_later_checks_finish(cluster):
     assert cluster.held_commands.pop(0).path == paths[0]
     finish_checks_in_order(cluster, FILE_COUNT // 2)
     assert cluster.get_status().recomputed_task_count == 1
+
+
+def test_check_gets_more_time_while_writes_are_slow(cluster):
+    report_blocked_reads(cluster)
+    cluster.held_commands.clear()
+    cluster.held_command_types = (CheckFile, ProbeStorage)
+
+    def finish_slow_probes(count: int) -> None:
+        for _ in range(count):
+            cluster.advance_time(CHECK_SECONDS)
+            (probe,) = (command for command in cluster.held_commands if isinstance(command, ProbeStorage))
+            cluster.held_commands.remove(probe)
+            cluster.send_event(cluster.run_command(probe))
+
+    finish_slow_probes(3)
+    assert cluster.get_status().recomputed_task_count == 0
+    finish_slow_probes(3)
+    assert cluster.get_status().recomputed_task_count > 0

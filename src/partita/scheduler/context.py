@@ -8,7 +8,7 @@ from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.dispatch.workers import WorkerPool
 from partita.scheduler.recovery.stall import Stall
 
-_MAX_PASSED_CHECK_COUNT = 256
+_MAX_CHECK_COUNT = 256
 
 
 @dataclass
@@ -20,7 +20,7 @@ class SchedulerContext:
     """The time of the event being handled."""
     write_stall: Stall | None = None
     """Set while the driver's write probe fails or is blocked."""
-    passed_file_checks: deque[tuple[float, float]] = field(default_factory=lambda: deque((), _MAX_PASSED_CHECK_COUNT))
+    passed_file_checks: deque[tuple[float, float]] = field(default_factory=lambda: deque(maxlen=_MAX_CHECK_COUNT))
     """When each of the latest checks that found its file intact was issued, and when it ended. Jobs share one queue."""
     job_sizes: dict[str, float] = field(default_factory=dict)
     """The weighted input bytes of each running job, by id. Infinite until the job is loaded."""

@@ -19,6 +19,9 @@ _MAX_SAMPLING_CHECK_COUNT = 4
 _PROBE_INTERVAL_SECONDS = 1.0
 _MAX_PROBE_GAP_SECONDS = 5.0
 """A longer time between two successful writes counts as an outage."""
+_PROBES_PER_CHECK = 8
+"""On a saturated mount a check takes longer than a probe, and later checks overtake it (journal/lost-files.md)."""
+_PROBE_DECAY_FACTOR = 0.8
 
 
 class _Suspect(NamedTuple):
@@ -41,6 +44,9 @@ class LossDetector:
         self._remaining_sample_count = 0
         self._check_count = 0
         self._probed_at = self._writable_since = -math.inf
+        self._probe_issued_at = 0.0
+        self._probe_seconds = 0.0
+        """The longest duration of the recent probes, except those of an outage."""
 
     @property
     def is_file_check_pending(self) -> bool:
@@ -67,6 +73,7 @@ class LossDetector:
         oldest_suspect = next(iter(self._suspects.values()), None)
         is_due = oldest_suspect and now - max(oldest_suspect.checked_since, self._probed_at) >= _PROBE_INTERVAL_SECONDS
         if is_due and not self._requests.is_pending(ProbeStorage):
+            self._probe_issued_at = now
             self._requests.issue(ProbeStorage(self._job_id), now)
 
     def find_lost_paths(self, event: FilesChecked) -> list[str]:
@@ -103,16 +110,19 @@ class LossDetector:
             if self._suspects:  # The file check takes long, so other lost files should begin their wait now.
                 self._unsampled_paths = self._graph.list_needed_paths()
                 self.sample_other_files()
+        else:
+            self._probe_seconds = max(now - self._probe_issued_at, _PROBE_DECAY_FACTOR * self._probe_seconds)
         self._probed_at = now
+        check_seconds = max(config.file_check_seconds, _PROBES_PER_CHECK * self._probe_seconds)
         # A check may wait for a thread until the earlier checks have ended, which says nothing about its own file.
-        checks, min_end = self._context.passed_file_checks, now - config.file_check_seconds
+        checks, min_end = self._context.passed_file_checks, now - check_seconds
         queued_since = min((issued_at for issued_at, ended_at in checks if ended_at > min_end), default=math.inf)
         paths = tuple(
             path
             for path, suspect in self._suspects.items()
             if suspect.checked_since < queued_since
             and now - suspect.unreadable_since >= config.lost_file_seconds
-            and now - max(suspect.checked_since, self._writable_since) >= config.file_check_seconds
+            and now - max(suspect.checked_since, self._writable_since) >= check_seconds
         )
         for path in paths:
             del self._suspects[path]
