@@ -2,11 +2,11 @@
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Entries describe the code
 of their time, and [the docs](../docs/internals/architecture.md) describe today's. An entry's section "Rules and limits" has the thresholds
-and special cases that the docs omit. [`bugs/`](bugs) has one file for each bug, with its status.
+and special cases that the docs omit. Each bug has one file, with its status, in [the index of bugs](bugs/README.md).
 
 | Subject | Entries |
 |---|---|
-| Partitioning and exchanges | [routing-keys](routing-keys.md), [shuffle-format](shuffle-format.md), [merge-levels](merge-levels.md), [exchange-pricing](exchange-pricing.md), [open-price](open-price.md), [exchange-groups](exchange-groups.md), [exchange-on-machines](exchange-on-machines.md), [hot-key-filter](hot-key-filter.md), [skew-and-memory](skew-and-memory.md), [references-to-wide-values](references-to-wide-values.md), [bucketed-outputs](bucketed-outputs.md) |
+| Partitioning and exchanges | [routing-keys](routing-keys.md), [shuffle-format](shuffle-format.md), [merge-levels](merge-levels.md), [exchange-pricing](exchange-pricing.md), [open-price](open-price.md), [exchange-groups](exchange-groups.md), [exchange-on-machines](exchange-on-machines.md) ([raw results](exchange-on-machines.jsonl)), [hot-key-filter](hot-key-filter.md), [skew-and-memory](skew-and-memory.md), [references-to-wide-values](references-to-wide-values.md), [bucketed-outputs](bucketed-outputs.md) |
 | Planning | [planner-front-end](planner-front-end.md), [duckdb-boundary](duckdb-boundary.md), [sampled-estimates](sampled-estimates.md), [fallback-plans](fallback-plans.md), [join-strategy](join-strategy.md), [subqueries](subqueries.md), [order-and-ties](order-and-ties.md), [late-materialization](late-materialization.md), [column-lineage](column-lineage.md), [text-calls](text-calls.md), [several-outputs](several-outputs.md), [recipes](recipes.md), [stored-text](stored-text.md) |
 | Input files | [sources](sources.md), [input-watermark](input-watermark.md), [file-catalog](file-catalog.md), [small-inputs](small-inputs.md), [bad-files](bad-files.md), [object-stores](object-stores.md) |
 | CSV, JSON and dirty input | [csv-grammar](csv-grammar.md), [csv-casts](csv-casts.md), [json-schema](json-schema.md), [unchecked-inputs](unchecked-inputs.md), [dirty-input](dirty-input.md), [text-input-checks](text-input-checks.md) |
@@ -18,7 +18,7 @@ and special cases that the docs omit. [`bugs/`](bugs) has one file for each bug,
 | Retained state | [retained-runs](retained-runs.md), [evidence-for-reuse](evidence-for-reuse.md), [next-full-run](next-full-run.md) |
 | Python functions | [python-api](python-api.md), [python-functions](python-functions.md), [function-shipping](function-shipping.md), [function-versions](function-versions.md), [package-routing](package-routing.md), [call-stages](call-stages.md), [cached-results](cached-results.md), [file-generators](file-generators.md), [slow-functions](slow-functions.md), [function-error-limit](function-error-limit.md) |
 | Scheduling | [task-sizing](task-sizing.md), [speculation](speculation.md), [slow-writes](slow-writes.md), [prefixes](prefixes.md), [shared-reads](shared-reads.md), [storage-congestion](storage-congestion.md), [bounded-driver](bounded-driver.md), [busy-driver](busy-driver.md), [dispatch](dispatch.md), [input-file-costs](input-file-costs.md), [scheduler-processes](scheduler-processes.md), [large-takeovers](large-takeovers.md) |
-| Failures | [lineage-and-recovery](lineage-and-recovery.md), [lost-files](lost-files.md), [storage-errors](storage-errors.md), [deadlines](deadlines.md), [failure-cost](failure-cost.md) |
+| Failures | [lineage-and-recovery](lineage-and-recovery.md), [lost-files](lost-files.md), [storage-errors](storage-errors.md), [deadlines](deadlines.md), [job-crashes](job-crashes.md), [failure-cost](failure-cost.md) |
 | Processes | [control-plane](control-plane.md), [worker-processes](worker-processes.md), [command-start-up](command-start-up.md), [web-ui](web-ui.md) |
 | Checks in a job | [row-ledger](row-ledger.md), [read-back](read-back.md), [verify-on-cluster](verify-on-cluster.md) |
 | Testing | [simulator](simulator.md), [history-check](history-check.md), [fuzzing](fuzzing.md), [catalog-fuzzing](catalog-fuzzing.md), [planted-faults](planted-faults.md), [restored-checks](restored-checks.md) |

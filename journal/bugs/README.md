@@ -1,0 +1,323 @@
+# Bugs
+
+Each file has a bug's cause, fix and status. [The known issues](../../docs/known-issues.md) list those that are open.
+
+- [An access ACL exposed the secret to the owning group](bug-access-acl.md)
+- [A retried append was applied twice if its function used a pydantic model](bug-addresses-in-code-digest.md)
+- [`string_agg` above a small global window ran out of memory](bug-aggregate-above-small-window.md)
+- [A yes/no column was taken for country codes](bug-boolean-named-like-a-code.md)
+- [A published job ended as unknown on full storage](bug-cache-timeout-on-full-storage.md)
+- [A job could not be cancelled on a full MooseFS](bug-cancel-on-full-moosefs.md)
+- [Columns whose names differ only in case were swapped](bug-case-variant-columns.md)
+- [An invalid value fails a job although a join discards its row (open)](bug-cast-below-join-filter.md)
+- [A chain of 80 cleaning steps was refused](bug-chained-ctes-refused.md)
+- [A checkpoint without statistics failed every refresh](bug-checkpoint-without-statistics.md)
+- [A registry of classes held each class twice](bug-class-registry-duplicated.md)
+- [Planning a chain of cleaning steps seemed to hang](bug-cleaning-steps-planning-time.md)
+- [A job's cleanup made the next job's input count as changed](bug-cleanup-prevents-reuse.md)
+- [A newer client's `resume` broke an older cluster](bug-client-of-another-version.md)
+- [A damaged spill file changed a variable](bug-client-spill.md)
+- [A client gave up on a job that its driver was right to continue](bug-client-stall-timer.md)
+- [Registering a function froze the program's own methods](bug-client-unpickles-functions.md)
+- [A refresh kept old results after an edit that the code digest omitted](bug-code-digest-omits-edits.md)
+- [An I/O error at `commit-directory` exited with 70](bug-commit-directory-exit-code.md)
+- [The compaction tasks survived a recomputation of the last stage](bug-compaction-layout-after-recomputation.md)
+- [A comprehension called a function on the elements that its filter rejects](bug-comprehension-filter-ignored.md)
+- [Ten small gzip CSV files exhausted a task of 1 GB](bug-compressed-csv-memory.md)
+- [A truncated `x.csv.zst.tmp` was not verified](bug-compression-suffix.md)
+- [A call that DuckDB evaluates while binding had no timeout](bug-constant-call-timeout.md)
+- [An instance that its class reaches was built without `__new__` or `__init__`](bug-constructor-skipped.md)
+- [An unnamed overwrite continued a job that had already committed](bug-continued-restored-job.md)
+- [An unnamed overwrite succeeded without writing](bug-continued-unknown-job.md)
+- [A damaged list page that PyArrow rejects was committed with other values](bug-contradictory-list-levels.md)
+- [A correlated `ORDER BY ... LIMIT` lost its order](bug-correlated-limit-order.md)
+- [A window in a correlated subquery lost the order below it](bug-correlated-window-order.md)
+- [The parents of an output ignored the submitter's umask](bug-created-parents-umask.md)
+- [The `columns` option disabled the check of CSV guesses](bug-csv-columns-guess.md)
+- [Comment lines above a CSV header dropped the first rows](bug-csv-comments-and-skip.md)
+- [The first CSV file's dialect dropped rows of later files](bug-csv-inherited-dialect.md)
+- [The checks of CSV guesses called intact files bad](bug-csv-intact-lists.md)
+- [`strict_mode = false` deleted apostrophes from quoted values](bug-csv-lenient-escape.md)
+- [Under lenient options, a title or comment became the header](bug-csv-lenient-header.md)
+- [Under lenient options, one malformed quote dropped the rows after it](bug-csv-malformed-quotes.md)
+- [A numeric column disabled the check of title and header](bug-csv-numeric-column-guess.md)
+- [`null_padding` with `strict_mode = false` raised IndexError](bug-csv-padded-sample.md)
+- [One irregular line made a CSV table a single column](bug-csv-single-column.md)
+- [With `comment` stated, a `skip` that counted comment lines dropped rows](bug-csv-stated-skip.md)
+- [Under ignore_errors, a title with a delimiter dropped all rows](bug-csv-title-field-count.md)
+- [A tree with sets of children failed to load](bug-cyclic-keys-refused.md)
+- [Refreshes, checkpoints and vacuum trusted a damaged log](bug-damaged-log-is-reused.md)
+- [`verify` passed a damaged log, and `vacuum` deleted live files](bug-damaged-log-unnoticed.md)
+- [The commit accepts an output file with a damaged page (open for large outputs)](bug-damaged-output-page.md)
+- [One flipped bit made the driver ignore a job](bug-damaged-record-version.md)
+- [A dataset had the columns of other files than its job read](bug-dataset-columns.md)
+- [A dataset's relative path followed a later chdir](bug-dataset-follows-chdir.md)
+- [Month-first dates were read day-first in some files](bug-date-orders.md)
+- [Decorators of cachetools, toolz and pydantic prevented storing a function](bug-decorator-objects-refused.md)
+- [An append repeats the unchanged branch of a deduplicated union](bug-deduplicated-union-appended-twice.md)
+- [A default ACL overrode the submitter's umask](bug-default-acl-umask.md)
+- [The driver's check of a bad input file had no deadline](bug-defect-check-without-deadline.md)
+- [Two parts of the Delta protocol were read too literally](bug-delta-paths-and-type-changes.md)
+- [A dictionary page larger than a task's memory failed the job](bug-dictionary-page-memory.md)
+- [A directory omitted compressed and upper-case files](bug-directory-extensions.md)
+- [Two permission fixes granted too much](bug-directory-owners.md)
+- [A directory read converted copies of its files](bug-directory-reads-copies.md)
+- [A diverged copy beside a moved table turns a commit into a failure](bug-diverged-table-copy.md)
+- [No standby replaced a driver that could not write](bug-driver-cannot-write.md)
+- [No standby replaced a driver that only workers could not reach](bug-driver-unreachable-for-workers.md)
+- [Empty and header-only CSV files failed jobs](bug-empty-csv-files.md)
+- [A union lost the columns of an empty partitioned output](bug-empty-output-columns.md)
+- [One empty output hid the hive keys of all others](bug-empty-partitioned-output.md)
+- [Two equal datasets in one query had one name](bug-equal-datasets-share-alias.md)
+- [Two local runs on machines with one host name share a storage directory (open)](bug-equal-host-names.md)
+- [`on_error="null"` misjudged two kinds of error](bug-error-classification.md)
+- [An exact result of a large integer failed the job](bug-exact-large-integer-fails.md)
+- [A storage directory that is restored or exchanged](bug-exchanged-storage-directory.md)
+- [Jobs opened partitions that their filter excludes](bug-excluded-partitions-opened.md)
+- [An executor gave one job the model, class or function of another](bug-executor-serves-two-jobs.md)
+- [A command exited with 2 instead of 5 during a remount](bug-exit-code-during-remount.md)
+- [A function's thread could not open the function's files](bug-file-path-in-thread.md)
+- [An update of an absent output had no precondition](bug-first-in-place-update.md)
+- [A forced fetch exchanged the range boundaries with every row](bug-forced-fetch-hang.md)
+- [Cleanup deleted other programs' files](bug-foreign-files-deleted.md)
+- [A full join failed again on an invalid key beside an empty side](bug-full-join-key-unguarded.md)
+- [Two commands failed on a full file system](bug-full-storage-commands.md)
+- [A changed function was reported as the committed job of 0.5.0](bug-function-ignored-after-upgrade.md)
+- [A Python function replaced DuckDB's `hash`](bug-function-named-hash.md)
+- [A scalar function received timestamps in the worker's time zone](bug-function-time-zone.md)
+- [Without a free inode, gc freed nothing](bug-gc-without-inodes.md)
+- [The second retry with a generated job id published an unknown job again](bug-generated-id-unknown-outcome.md)
+- [A glob omitted the target of an earlier COPY](bug-glob-covers-earlier-copy.md)
+- [A glob omitted an output that is named like a file](bug-glob-omits-output.md)
+- [Another program's glob omitted an output during `--overwrite`](bug-glob-omits-replaced-output.md)
+- [A file pattern over a Delta table committed a part of its rows](bug-glob-over-table.md)
+- [A glob read both an output and its linked input](bug-glob-reads-linked-input.md)
+- [A glob read part of an output that it matched by name](bug-glob-reads-part-of-output.md)
+- [A recursive glob over a table returned wrong rows](bug-glob-reads-table.md)
+- [An interrupted overwrite's guard survives its retry](bug-guard-after-unknown-outcome.md)
+- [The removal of a guard directory deleted other programs' files](bug-guard-removal-deletes-foreign-file.md)
+- [A hard-link snapshot committed a refused table version](bug-hard-link-snapshot.md)
+- [A cached failed lookup makes a committed task run again (partly open)](bug-hidden-task-record.md)
+- [The file of hot-key values has mode 620](bug-hot-key-file-mode.md)
+- [A window over a hot key of wide rows exhausted the task's memory](bug-hot-key-window.md)
+- [A text file's integer was rounded beside a UBIGINT column](bug-hugeint-beside-ubigint.md)
+- [Unsigned 64-bit ids of a text file were written as DOUBLE](bug-hugeint-output-rounded.md)
+- [A hung mount with an output's former inputs delays a job](bug-hung-input-mount.md)
+- [Idle connections used up the driver's descriptors](bug-idle-connections.md)
+- [A row that DuckDB drops under ignore_errors was kept](bug-ignored-errors-unused-column.md)
+- [An input column replaced the origin of a table's rows](bug-input-column-hides-row-group-id.md)
+- [The readers of one job saw different moments](bug-inputs-at-different-moments.md)
+- [Stored code and a worker's module had separate global variables](bug-installed-module-globals.md)
+- [The environment, random generators and sentinels were copied into a job](bug-installed-objects-copied.md)
+- [A stored set found none of its instances](bug-instance-keys-lost.md)
+- [Writing a list of 8-bit integers stalled the job](bug-int8-list-stall.md)
+- [The content check called intact CSV files bad](bug-intact-csv-check.md)
+- [The diagnosis of a failed task called intact files bad](bug-intact-file-probe.md)
+- [An interrupted local run undid a later commit, or reported an absent output](bug-interrupted-local-publication.md)
+- [A job id was taken for a retry although its relative paths named other files](bug-job-id-in-another-directory.md)
+- [`partita_jobs` omitted a job that a new driver only published](bug-job-metric-after-takeover.md)
+- [Six wrong figures on a job's page](bug-job-page-figures.md)
+- [An invalid join key failed a job although the other side was empty](bug-join-key-with-empty-side.md)
+- [`--json` printed invalid JSON](bug-json-escapes.md)
+- [JSON timestamps of mixed formats differ from DuckDB](bug-json-timestamp-formats.md)
+- [`records = false` failed on a key named `json`](bug-json-whole-value-key.md)
+- [Above 5,000 files, a switched link lost rows](bug-large-listing-versions.md)
+- [Results beyond two limits of PyArrow failed the job](bug-large-result-batch.md)
+- [A job ran out of memory although an idle worker had enough](bug-larger-worker-never-tried.md)
+- [A paused cleanup removed the directory of a new job](bug-late-cleanup.md)
+- [The modification time of a committed file changed](bug-late-modification-time.md)
+- [A task committed the rows of an input that was being overwritten](bug-late-write-report.md)
+- [A subquery's `ORDER BY` did not pass `unnest` in `FROM`](bug-lateral-unnest-loses-order.md)
+- [An overwrite never ended if its output became a symbolic link loop](bug-link-loop-blocks-overwrite.md)
+- [A list result was converted under an inferred type](bug-list-result-type-inferred.md)
+- [A local retry did not wait for the cache timeout](bug-local-cache-timeout.md)
+- [Local and installed modules were mistaken for each other](bug-local-module-detection.md)
+- [Repeating a committed local job replaced a later job's output](bug-local-retry-replaces-later-output.md)
+- [A local job exited with 4 although nobody had cancelled it](bug-local-run-cancels-other-job.md)
+- [A local run served another user's storage directory](bug-local-storage-of-another-user.md)
+- [A local run served other jobs after `chmod` on its storage directory](bug-local-storage-opened-during-run.md)
+- [chmod -R or chown -R blocked local runs, or doubled an append](bug-local-storage-permission-change.md)
+- [A very long line at the end of a CSV file was dropped](bug-long-last-csv-line.md)
+- [One lost record disabled gc, status or cluster start](bug-lost-record-disables-commands.md)
+- [One job's lost records failed `status` and every unnamed `run`](bug-lost-records-block-runs.md)
+- [A job without its staged directory could not end on a full disk](bug-lost-staging-on-full-disk.md)
+- [A macro parameter named user selected another file](bug-macro-parameter-in-path.md)
+- [A macro with a parameter named `query` could not set a variable](bug-macro-parameter-named-query.md)
+- [deltalake hangs on a table with many deletion vectors (documented)](bug-many-deletion-vectors.md)
+- [`map_batches` changed VARIANT, UNION and long INTERVAL values](bug-map-batches-changes-values.md)
+- [A map with the keys `key` and `value` was misread](bug-map-with-key-and-value.md)
+- [`verify` ignored the manifests of an output's members](bug-member-manifest-unverified.md)
+- [A second output changed the random values of a shared subquery](bug-merged-reader-pruning.md)
+- [A migrated first in-place update replaced another job's rows](bug-migrated-first-update.md)
+- [A migrated overwrite deleted other outputs](bug-migrated-overwrite-members.md)
+- [A migrated overwrite makes another job's outcome unknown](bug-migrated-overwrite-omits-job.md)
+- [A job with --sample-files failed its migration after a file was added](bug-migrated-sample.md)
+- [A migrated update that read its output through file links replaced another job's rows](bug-migrated-update-through-links.md)
+- [A migration lost the working and home directories](bug-migration-directories.md)
+- [A migration imported modules from the driver's working directory](bug-migration-imports-working-directory.md)
+- [A migration resolved some relative paths wrongly](bug-migration-relative-paths.md)
+- [A migrated job rejected a restored input file](bug-migration-restored-file.md)
+- [A migration took the schema from later files](bug-migration-schema.md)
+- [A migration computed variables under later settings](bug-migration-settings.md)
+- [Stopping a driver during a migration failed the job](bug-migration-signal.md)
+- [Unnamed retries that were refused, applied twice or reported wrongly](bug-misjudged-retries.md)
+- [A missing model file became NULL in every row](bug-missing-model-becomes-null.md)
+- [A missing mount made a client take a job for removed](bug-missing-mount-hides-job.md)
+- [Durations of different units were merged](bug-mixed-duration-units.md)
+- [Assignments to a module's attributes were lost, and new subclasses were not listed](bug-module-attributes-and-new-subclasses.md)
+- [A local module and its functions had separate global variables](bug-module-globals-split.md)
+- [Two limits that remain: MooseFS's defaults, and readers that skip invalid files](bug-moosefs-durability-and-staged-files.md)
+- [A valid CSV file of multi-line text was called unusable](bug-multiline-csv.md)
+- [A named tuple's fields were swapped, and two valid functions failed](bug-named-tuple-and-row-errors.md)
+- [A named tuple whose method named an instance failed to load](bug-named-tuple-constant.md)
+- [The night test's events depended on its temporary paths](bug-night-test-events.md)
+- [A nightly retention filter was refused after its first night](bug-nightly-retention-refused.md)
+- [A nightly in-place update ignored new rows](bug-nightly-update-refused.md)
+- [Commands crashed without Python's UTF-8 mode](bug-non-utf8-locale.md)
+- [A NULL array made the output unreadable for PyArrow](bug-null-array-output.md)
+- [A full join with many NULL keys on both sides ran out of memory](bug-null-keys-in-full-join.md)
+- [A row that is longer than the header failed a job under `null_padding`](bug-null-padding-long-row.md)
+- [The union field of a NULL struct was not NULL](bug-null-struct-union-field.md)
+- [A scalar function could not return a NumPy number](bug-numpy-scalar-result.md)
+- [Two commands failed after a change of the user or umask](bug-other-umask-or-user.md)
+- [An output below `state/` was evicted](bug-output-in-state-directory.md)
+- [An output inside a Delta table was accepted](bug-output-inside-table.md)
+- [A failed overwrite left a committed output in its backup directory](bug-output-left-in-backup.md)
+- [A retry with one more file doubled rows if its first command seemed to have succeeded](bug-overlapping-append-after-report.md)
+- [A retried append with a model filter, an aggregate or the clock doubled rows](bug-overlapping-append-exemptions.md)
+- [The check for repeated rows refused ordinary appends, and missed two retries](bug-overlapping-append-regressions.md)
+- [Retries with partly changed input or code](bug-overlapping-retries.md)
+- [An overwrite did not record a job that committed just before its rename](bug-overwrite-omits-concurrent-job.md)
+- [An import in a function's body was refused for an assignment of its own package](bug-package-assignment-refused.md)
+- [A union of int64 and uint64 Parquet columns was rounded](bug-parquet-union-hugeint.md)
+- [A glob over one partition skipped the manifests](bug-partition-glob-manifests.md)
+- [A table was created that no refresh could copy rows from](bug-partition-name-fails-refresh.md)
+- [A paused subprocess of the driver held jobs in their commit](bug-paused-subprocess.md)
+- [The refusal after chmod -R told the next batch to use an earlier job's id](bug-permission-change-advice.md)
+- [Unfinished jobs of 0.5.0 would keep its wrong plans](bug-plans-of-last-release.md)
+- [A refresh failed for good after a prefix and the loss of a retained run](bug-prefix-of-a-group.md)
+- [Another user could not restart a cluster that was started with umask 077](bug-private-node-records.md)
+- [A job with umask 077 failed without naming the cause](bug-private-umask-message.md)
+- [A job never ended if the disk filled after its commit intent](bug-publication-on-full-disk.md)
+- [A concurrent job published a retained run after a purge](bug-purged-run-published-again.md)
+- [`query_table([...], 'false')` matched columns by name](bug-query-table-flag.md)
+- [`query_table` over a file failed in the main query](bug-query-table-in-main-query.md)
+- [A quota during a table's commit gave an unknown outcome](bug-quota-reported-as-moved-table.md)
+- [Two readers that give other rows had one fingerprint](bug-reader-fingerprint-omits-options.md)
+- [One I/O error applied an update twice](bug-realpath-ignores-errors.md)
+- [0.5.0 called the records of 0.6.0 corrupt](bug-records-called-corrupt.md)
+- [A refresh trusted damaged bytes of the table](bug-refresh-copies-damaged-values.md)
+- [A refresh reuses a lost table file](bug-refresh-reuses-lost-file.md)
+- [Some appends of missing rows are refused on a new storage directory](bug-refused-anti-join-appends.md)
+- [An update that planning refused reported an earlier night's commit](bug-refused-update-reports-commit.md)
+- [A table stores the lengths and scores of rejected rows](bug-rejected-row-measures.md)
+- [A remount turned a lost conflict into an unknown outcome](bug-remount-makes-conflict-unknown.md)
+- [A commit recreated the directory of a removed table](bug-removed-table-recreated.md)
+- [An intact table was called damaged if a commit repeated an appId](bug-repeated-app-id.md)
+- [A repeated map key changed the other fields of its struct](bug-repeated-map-key.md)
+- [Two retries ignored missing evidence](bug-replaced-creation-reported.md)
+- [A replaced file with equal size and time kept its old rows](bug-replaced-input-same-time.md)
+- [`--max-deleted-rows` counted rows that were only written again](bug-replaced-rows-count-as-deleted.md)
+- [A replaced schema sample changed the dates of other files](bug-replaced-schema-sample.md)
+- [The guard of an overwrite could stay for ever, or be skipped](bug-replacement-guard-gaps.md)
+- [A takeover reset a job's start time](bug-report-after-takeover.md)
+- [A restored overwrite that had been cancelled replaced a later job's output](bug-restore-revives-cancelled-job.md)
+- [A restored job was cancelled although it had committed](bug-restored-job-is-cancelled.md)
+- [A restored storage directory applied committed jobs again](bug-restored-storage.md)
+- [The check of results rejected valid values and missed inexact ones](bug-result-check-errors.md)
+- [resume lost rows after a rotation of files with equal size and time](bug-resume-after-rotation.md)
+- [A resumption mixed two moments of the input](bug-resume-other-readers.md)
+- [`resume` with a replaced file misjudged the other inputs](bug-resume-table-versions.md)
+- [A resumed overwrite kept conflicting behind a stale cache](bug-resumed-overwrite-stale-cache.md)
+- [An unnamed write was applied again after `resume` with a repaired file](bug-resumed-write-applied-twice.md)
+- [Retries of an earlier release's jobs lost or doubled rows](bug-retries-after-upgrade.md)
+- [Retries of unnamed writes of 0.1.0 to 0.5.0 were applied again](bug-retries-of-earlier-releases.md)
+- [Unnamed retries with other input or other Python values were applied twice](bug-retries-with-changed-input.md)
+- [Retries that the digests missed, and new writes that they matched](bug-retry-digest-mismatch.md)
+- [A retry ignored its options, or failed on a private output](bug-retry-ignores-options.md)
+- [The retry of a failed job kept the old value of a variable](bug-retry-keeps-stale-variable.md)
+- [The check of unnamed retries refused ordinary jobs, and missed three retries](bug-retry-refusals-and-gaps.md)
+- [A retry was refused after its mount had been missing for one call](bug-retry-refused-without-mount.md)
+- [A rewrite committed over a damaged log, whose repair then doubled the rows](bug-rewrite-over-damaged-log.md)
+- [Root's commands left files that the cluster's user could not read](bug-root-owned-records.md)
+- [Large integers were rounded if two columns fed one output column](bug-rounded-integers-of-two-columns.md)
+- [A running job read two contents of one file](bug-running-job-mixes-contents.md)
+- [A sample gave its rows the random values of other rows](bug-sample-random-values.md)
+- [Planning did not end on a costly sampled expression](bug-sampled-similarity.md)
+- [A function could not load a saved model that names a class of the program](bug-saved-model-not-loaded.md)
+- [Python's types cannot hold some arguments](bug-scalar-arguments-changed.md)
+- [A scalar function's NaN was committed as NULL](bug-scalar-nan-becomes-null.md)
+- [`delta_scan` read part of a table whose log entry was truncated](bug-scan-of-damaged-log.md)
+- [`Session.write_parquet` did not bucket a repartitioned dataset](bug-session-write-not-bucketed.md)
+- [An instance that its class reaches was restored without `__setstate__`](bug-setstate-skipped.md)
+- [The rows of shards depend on the number of slots (fixed)](bug-shard-ties.md)
+- [A join with a short CSV file failed its integrity check](bug-short-csv-join.md)
+- [A signal during the import of DuckDB aborted the command](bug-signal-during-import.md)
+- [A signal during planning gave exit code 70](bug-signal-during-planning.md)
+- [Write errors of the spill disk gave wrong rows](bug-spill-corruption.md)
+- [A full or removed spill directory failed jobs](bug-spill-disk.md)
+- [A damaged staged log entry was published, and a removed one stalled its job for ever](bug-staged-entry-damage.md)
+- [A lost or damaged staged output was reported as committed](bug-staged-output-damage.md)
+- [Workers with a stale mount made a job skip an intact file](bug-stale-workers-skip-intact-file.md)
+- [A new driver restarts the stall timeout (fixed unless the driver cannot write)](bug-stall-timeout-restarts.md)
+- [Commands on a copy of a storage directory reached the original's nodes](bug-storage-copy.md)
+- [Ordinary definitions changed or failed in a job](bug-stored-definitions-changed.md)
+- [Stored `msgspec.Struct` and `Enum` classes lost parts of their definition](bug-stored-struct-and-enum-classes.md)
+- [The hash of a string differed between workers](bug-string-hash-seed.md)
+- [Three suspected faults of storage directories](bug-suspected-storage-faults.md)
+- [A bare `except` swallowed a function's timeout](bug-swallowed-timeout.md)
+- [A backup beside a moved table turned a commit into a failure](bug-table-backup-outcome.md)
+- [Three late events misled a table's commit or vacuum](bug-table-commit-evidence.md)
+- [A table forgot the id of a committed job](bug-table-forgets-job-id.md)
+- [A table lost its owner after another program's commit](bug-table-owner-lost.md)
+- [Many filters or columns were refused only for a Delta table](bug-table-plan-depth.md)
+- [No driver could start or take over on a full file system](bug-takeover-on-full-disk.md)
+- [Detected types changed values of text files](bug-text-values-changed.md)
+- [A thread pool hangs after a temporary memory limit (open)](bug-thread-pool-start-hangs.md)
+- [A node hung after a temporary memory limit](bug-thread-start-hangs-node.md)
+- [Three constructs lost the order that breaks ties](bug-tie-order.md)
+- [`to_arrow` lost the order of a result](bug-to-arrow-loses-order.md)
+- [The NULL of a transient error was reused by later jobs](bug-transient-null-is-reused.md)
+- [TRY turned a worker's fault into NULL](bug-try-suppresses-worker-fault.md)
+- [Instances of a stored class and of the worker's copy were unequal](bug-two-copies-of-a-class.md)
+- [Parquet text without its annotation was committed with escapes](bug-unannotated-parquet-text.md)
+- [A checkpoint was built from an unchecked copy of the log](bug-unchecked-checkpoint-copy.md)
+- [A listing that no later one confirmed lost rows](bug-unconfirmed-listing.md)
+- [PyArrow read no row of an output partitioned by `_source`](bug-underscore-partition-column.md)
+- [An empty partitioned output reordered the columns of a union](bug-union-column-order.md)
+- [A CSV union failed on a file with fewer columns than names](bug-union-surplus-names.md)
+- [A job with an unknown outcome published again](bug-unknown-job-published-twice.md)
+- [An unknown outcome was reported as a commit or a failure](bug-unknown-outcome.md)
+- [A job that could not be loaded never ended](bug-unloadable-job.md)
+- [A pickle that a worker could not load gave NULL in every row](bug-unloadable-pickle-became-null.md)
+- [The check of duration units fails queries that combine none](bug-unmixed-durations-refused.md)
+- [The retry of an append without a job id was applied twice, or a second append was lost](bug-unnamed-write-applied-twice.md)
+- [A filter did not protect a projection or a join key](bug-unprotected-expression.md)
+- [`filename = src` was refused](bug-unquoted-filename-option.md)
+- [A local retry did not report the outcome of an interrupted commit](bug-unreported-local-commit.md)
+- [A decoder's wrong values commit outside the sample (open)](bug-unsampled-decoder-fault.md)
+- [Quotes in an unused CSV column made the file bad](bug-unused-quoted-column.md)
+- [An unused module variable prevented storing a function](bug-unused-variable-refused.md)
+- [`vacuum` deleted files that a running refresh needed](bug-vacuum-breaks-refresh.md)
+- [`vacuum` kept other writers' deleted files](bug-vacuum-keeps-other-writers-files.md)
+- [Dates in one valid format made a file bad](bug-valid-dates.md)
+- [A bad file in an excluded partition refused SET VARIABLE](bug-variable-excluded-partitions.md)
+- [glob() in SET VARIABLE bypassed the listing](bug-variable-glob-unchecked.md)
+- [Files that SET VARIABLE reads got no content check](bug-variable-input-unchecked.md)
+- [DuckDB listed some patterns of SET VARIABLE itself](bug-variable-listed-by-duckdb.md)
+- [SET VARIABLE read other files than the job's query](bug-variable-listing.md)
+- [SET VARIABLE listed its input after the job did](bug-variable-lists-input-again.md)
+- [A variable over a view read an empty table](bug-variable-reads-empty-view.md)
+- [A --var value changed before the query compared it](bug-variable-value-changed.md)
+- [verify passed an output whose data was lost](bug-verify-page-cache.md)
+- [SIGTERM crashed `verify --storage`](bug-verify-sigterm.md)
+- [A client waited without a limit for a job that no driver ended](bug-wait-without-deadline.md)
+- [The web UI did not pad the hour before 10:00](bug-web-hour-format.md)
+- [A large `LIMIT` of wide computed text exhausted a task's memory](bug-wide-limit-memory.md)
+- [Wide text computed from exchanged rows exhausted a task's memory](bug-wide-text-after-exchange.md)
+- [A window in `SET VARIABLE` aggregated excluded files](bug-window-over-excluded-files.md)
+- [A worker exited if it had to start or signal an executor under EMFILE](bug-worker-descriptor-limit.md)
+- [A worker exited when an executor died at the descriptor limit](bug-worker-vmstat-exit.md)
+- [After `resume` and `gc`, the next update was refused, and an append could be applied twice](bug-writes-after-resume-and-gc.md)
+- [A result of the wrong type was rounded, printed or emptied](bug-wrong-result-type-is-cast.md)
+- [An Arrow result was shifted to the job's time zone](bug-zoned-result-shifted.md)
