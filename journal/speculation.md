@@ -108,5 +108,5 @@ and a report of a hung mount, which saturated storage causes too, starts no retr
 |---|---|
 | Overdue | The latest attempt has waited longer than it worked, and has run 1.5 times as long as the winning duplicates, or else the mean task |
 | Budget | 1% of a wave, or of the idle slots if they are more, and as much again whenever the first attempt's duration doubles. A win refunds one, or four if it took under half of the first attempt's wait. |
-| Blocked writes | If only a worker's write probe is overdue, its attempts stay attached and are duplicated at once, from the same budget: 1%, or one worker's slots. |
+| Blocked writes | If only a worker's write probe is overdue, its attempts stay attached and are duplicated at once, from the same budget: 1%, or one worker's slots. It grows with each doubling beyond 60 s, or a task whose duplicate is blocked too would wait for ever. |
 | Attempts | Up to eight. From the fourth, each replaces the oldest duplicate. |

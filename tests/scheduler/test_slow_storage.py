@@ -209,3 +209,18 @@ def test_idle_slots_enlarge_the_budget_of_repeated_writes(tmp_path):
     started_at = cluster.now
     run_writes(cluster, get_sync_seconds)
     assert cluster.now - started_at <= 7
+
+
+def test_task_whose_duplicate_is_blocked_too_reaches_a_healthy_worker(tmp_path):
+    """No task of the set has committed, so no rule but the budget of blocked writes can repeat it."""
+    cluster = FakeCluster(tmp_path)
+    cluster.add_worker("first", 1)
+    cluster.submit_job(plans.build_scan_plan(), file_count=1, row_groups_per_file=1)
+    cluster.run_to_set("stage0")
+    for blocked_id, added_id in (("first", "second"), ("second", "healthy")):
+        assert cluster.list_running(worker_id=blocked_id)
+        cluster.slow_writer_ids.add(blocked_id)
+        cluster.add_worker(added_id, 1)
+        cluster.advance_time(2)
+    cluster.advance_time(120)
+    assert cluster.list_running(worker_id="healthy")

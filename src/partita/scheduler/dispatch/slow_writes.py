@@ -16,6 +16,8 @@ _MAX_UNFINISHED_SHARE = 0.5
 """Of one wave of tasks. With more, most servers are still busy."""
 _PROBE_SHARE = 0.01
 """Of a wave or of the idle slots: the duplicates that need no earlier win, for each doubling of a task's duration."""
+_BLOCKED_BUDGET_SECONDS = 60.0
+"""Duplicates that are blocked too are never refunded, so the budget grows with each doubling beyond this duration."""
 _OVERDUE_FACTOR = 1.5
 _CLEAR_WIN_FACTOR = 2.0
 _CLEAR_WIN_REFUND = 4
@@ -37,7 +39,9 @@ def is_write_overdue(task: TaskState, pool: WorkerPool, now: float, min_seconds:
     wave_size = min(len(task_set.tasks), capacity.slot_count if capacity else 0)
     probe_count = max(_PROBE_SHARE * max(wave_size, pool.count_free_slots()), 1)
     if is_blocked:  # The cause may be one worker's mount, so the budget covers the attempts of one worker.
-        return task_set.statistics.rewrite_count < max(probe_count, pool.workers[first.worker_id].slot_count)
+        budget = max(probe_count, pool.workers[first.worker_id].slot_count)
+        doubling_count = math.log2(max((now - first.started_at) / _BLOCKED_BUDGET_SECONDS, 1))
+        return task_set.statistics.rewrite_count < budget * (1 + doubling_count)
     if len(task_set.tasks) - task_set.committed_count > _MAX_UNFINISHED_SHARE * wave_size:
         return False
     totals, size_bytes = task_set.statistics, task.spec.size_bytes
