@@ -4,6 +4,7 @@ import pytest
 from deltalake import DeltaTable
 
 from partita.model.job import UnknownOutcome
+from partita.storage.delta.object_publish import ObjectTablePublisher
 from tests.object_store.cases.test_commit import (
     ENTRY_PUT,
     append_other_rows,
@@ -13,9 +14,12 @@ from tests.object_store.cases.test_commit import (
 )
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command, write_pages
+from tests.support.configured_driver import build_python_command
 from tests.support.delta import assert_table_equals
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.object_store import STORAGE_OPTIONS, delete_object, list_objects
+
+DISABLE_DISCOVERY = "from partita.driver import coordinator; coordinator._DISCOVERY_SECONDS = 3600"
 
 
 @pytest.fixture
@@ -25,10 +29,13 @@ def query(tmp_path):
 
 
 def pause_append(cluster, query, url, proxy):
-    """Returns the job and the fault."""
+    """Returns the job and the fault. A poll of the job's history would send the entry again, past the paused PUT."""
     fault = proxy.add_fault(ENTRY_PUT, "pause")
+    *prefix, program = build_python_command(history_poll_seconds=3600)
+    cluster.python_command = [*prefix, DISABLE_DISCOVERY + program]
     cluster.start_driver()
     cluster.start_worker()
+    cluster.wait_for_workers(1)
     job = submit_append(cluster, query, url)
     wait_until(fault.reached.is_set, "the driver sends the entry")
     return job, fault
@@ -116,3 +123,20 @@ def test_entry_that_outlives_its_job_spares_a_replaced_table(query, url, proxy, 
     release_request(fault)
     with expect_known_issue():
         assert DeltaTable(url, storage_options=STORAGE_OPTIONS).version() == 0
+
+
+def test_former_driver_retracts_no_confirmed_commit(query, url, proxy, tmp_path):
+    """A move of the table deletes its objects one by one, in the order of their keys."""
+    append_other_rows(query, url)
+    with Cluster(tmp_path) as cluster:
+        driver = cluster.start_driver(crash_point="version_after_link")
+        cluster.start_worker()
+        job = submit_append(cluster, query, url)
+        driver.wait_for_crash_point()
+        driver.kill()
+        former_publisher = ObjectTablePublisher(job, job.read_spec(), job.read_history())
+        cluster.start_driver()
+        assert cluster.wait_for_job(job).state == "committed"
+    delete_object(f"{url}/_delta_log/{0:020}.json")
+    former_publisher.publish()
+    assert f"_delta_log/{1:020}.json" in list_objects(url)

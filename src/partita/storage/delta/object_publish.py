@@ -23,7 +23,7 @@ from partita.storage import layout
 from partita.storage.commit_tickets import check_ticket
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.delta import log
-from partita.storage.delta.commit_mark import mark_committed
+from partita.storage.delta.commit_mark import has_commit_mark, mark_committed
 from partita.storage.delta.entry import arrange_version
 from partita.storage.delta.previous_version import prepare_previous_version
 from partita.storage.delta.publish import (
@@ -181,6 +181,8 @@ class ObjectTablePublisher(VersionPublisher):
         except FileNotFoundError:
             return False
         if not self._version or not self._has_own_entry(table) or self._has_previous_entry(table, ""):
+            return False
+        if has_commit_mark(table, self._directory):  # Another driver has confirmed it, in this table.
             return False
         listing = log.list_log(table, "")
         if max(listing.checkpoints, default=-1) >= self._version:  # Log cleanup may have removed the previous entry.
