@@ -1,5 +1,6 @@
 """The snapshot of the files that a filter on a hive key excludes. The schema lacks the key's column."""
 
+import errno
 import time
 
 import pyarrow as pa
@@ -12,6 +13,7 @@ from partita.execution.scan import snapshot_task
 from partita.model.errors import PermanentTaskError
 from partita.model.plan import Credentials
 from partita.model.settings import JobSettings
+from partita.storage.posix import PosixStorage
 from tests.sources.test_file_catalog import CLOCK_TICK_SECONDS, Workspace
 
 
@@ -81,3 +83,28 @@ def test_error_quotes_no_file_that_the_submitter_may_not_read(workspace, monkeyp
     workspace.get_path("17").chmod(0o600)
     with pytest.raises(PermanentTaskError, match=r"17.parquet is unusable: it stores other values .* may not read it"):
         workspace.run_query()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_read_error_skips_an_excluded_file_only_if_its_blocks_are_lost(workspace, monkeypatch, is_lost):
+    open_version, read_file, failed_paths = snapshot_task.open_version, PosixStorage.read_file, []
+
+    def open_unless_failing(path, *arguments):
+        if path.endswith("17.parquet") and (is_lost or not failed_paths):
+            failed_paths.append(path)
+            raise OSError(errno.EIO, "Input/output error", path)
+        return open_version(path, *arguments)
+
+    def read_unless_lost(storage, path, *arguments, **options):
+        if is_lost and path.endswith("17.parquet"):
+            raise OSError(errno.EIO, "Input/output error", path)
+        return read_file(storage, path, *arguments, **options)
+
+    monkeypatch.setattr(snapshot_task, "open_version", open_unless_failing)
+    monkeypatch.setattr(PosixStorage, "read_file", read_unless_lost)
+    workspace.write_stored_key("17")
+    if is_lost:
+        assert workspace.run_query() == [3]
+    else:
+        with pytest.raises(PermanentTaskError, match=r"17.parquet .* holds 'v03'"):
+            workspace.run_query()

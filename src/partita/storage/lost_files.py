@@ -1,5 +1,6 @@
 """Tells lost intermediate files from an outage, although reads of both give the same errors."""
 
+import os
 from collections.abc import Sequence
 
 from partita.model.assignment import ByteRange
@@ -35,6 +36,16 @@ def find_lost_files(
 def probe_job_directory(store: JobStore) -> None:
     with store.storage.open_directory(store.job_directory) as directory:
         probe_write(directory)
+
+
+@translate_storage_errors()
+def has_lost_blocks(directory: Storage, path: str) -> bool:
+    """Like find_lost_files, for an absolute path. Writes to directory prove nothing about another file system."""
+    status = os.stat(path)
+    if status.st_dev != os.stat(directory.resolve_path("")).st_dev:
+        return False
+    probe_write(directory)
+    return not _is_intact(directory, path, status.st_size, None)
 
 
 def _is_intact(directory: Storage, path: str, size_bytes: int, byte_range: ByteRange | None) -> bool:

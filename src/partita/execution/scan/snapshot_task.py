@@ -26,13 +26,15 @@ from partita.formats.parquet.calendar import list_legacy_types
 from partita.formats.parquet.durations import list_duration_fields, select_used_durations
 from partita.model import thresholds
 from partita.model.duration_units import DurationField, deduplicate_durations
-from partita.model.errors import BadFileError, InputFileError
+from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
 from partita.model.object_version import ObjectVersion
+from partita.model.paths import is_object_url
 from partita.model.plan import Credentials, InputFile, Plan
 from partita.model.task import FileSnapshot, RowGroups, SnapshotBlock, SnapshotTask, TaskResult
 from partita.sources.defects import check_bad_file_unchanged, is_defect_current
 from partita.sources.versions import check_listed_version, read_metadata
 from partita.storage.delta.kept_files import confirm_files
+from partita.storage.lost_files import has_lost_blocks
 from partita.storage.posix import PosixStorage
 from partita.storage.state.file_catalog import CatalogEntry, compute_catalog_key, encode_block, search_catalogs
 from partita.storage.trees import open_tree
@@ -219,6 +221,10 @@ class _KeyCheckBuilder(_SnapshotBuilder):
         try:
             with translate_input_errors(path, self._context):
                 yield
+        except StorageUnavailableError:
+            if is_object_url(path) or not has_lost_blocks(PosixStorage(self._context.job_directory), path):
+                raise
+            self._unreadable_paths.add(path)
         except InputFileError as error:
             if not isinstance(error.__cause__, StoredKeyError):
                 self._unreadable_paths.add(path)
