@@ -21,7 +21,7 @@ and special cases that the docs omit. Each bug has one file, with its status, in
 | Failures | [lineage-and-recovery](lineage-and-recovery.md), [lost-files](lost-files.md), [storage-errors](storage-errors.md), [deadlines](deadlines.md), [job-crashes](job-crashes.md), [failure-cost](failure-cost.md) |
 | Processes | [control-plane](control-plane.md), [worker-processes](worker-processes.md), [command-start-up](command-start-up.md), [web-ui](web-ui.md) |
 | Checks in a job | [row-ledger](row-ledger.md), [read-back](read-back.md), [verify-on-cluster](verify-on-cluster.md) |
-| Testing | [simulator](simulator.md), [history-check](history-check.md), [fuzzing](fuzzing.md), [catalog-fuzzing](catalog-fuzzing.md), [planted-faults](planted-faults.md), [restored-checks](restored-checks.md) |
+| Testing | [simulator](simulator.md), [history-check](history-check.md), [earlier-history-checks](earlier-history-checks.md), [fuzzing](fuzzing.md), [catalog-fuzzing](catalog-fuzzing.md), [planted-faults](planted-faults.md), [restored-checks](restored-checks.md) |
 | Audits | [code-audit](code-audit.md), [executor-size](executor-size.md), [planner-audit](planner-audit.md), [suspected-sql-bugs](suspected-sql-bugs.md), [input-and-write-audit](input-and-write-audit.md), [review-caches](review-caches.md), [stale-rows](stale-rows.md) |
 | Speed | [main-job-speed](main-job-speed.md), [idle-cores](idle-cores.md), [one-machine-breakdown](one-machine-breakdown.md), [huge-pages](huge-pages.md), [full-run-speed](full-run-speed.md), [other-jobs](other-jobs.md), [task-overhead](task-overhead.md), [storage-latency](storage-latency.md), [metadata-operations](metadata-operations.md), [machine-scaling](machine-scaling.md), [time-breakdown](time-breakdown.md), [refresh-speed](refresh-speed.md), [refresh-at-scale](refresh-at-scale.md) |
 | Figures of releases | [cost-of-fixes](cost-of-fixes.md), [cost-of-deleting-guesses](cost-of-deleting-guesses.md), [final-figures](final-figures.md), [unrepeated-measurements](unrepeated-measurements.md), [release-comparison](release-comparison.md), [earlier-measurements](earlier-measurements.md) |

@@ -3,7 +3,7 @@
 ## Problem
 
 MooseFS can confirm `fsync` for [an unreadable file](read-back.md) if its chunkservers restart during the write. Exchange
-files are verified only by their consumers, so a power loss destroys a few at once. The [history check](history-check.md)
+files are verified only by their consumers, so a power loss destroys a few at once. The [history check](earlier-history-checks.md)
 lost four, and found them in two rounds of 90 s or more.
 
 A lost file and an outage give the same `EIO` after the mount's timeout. Waiting for a lost file never ends, and
@@ -58,7 +58,7 @@ check takes 60 s for every six lost files.
 
 - **The time is still two minutes**, and hundreds of lost files take half an hour. Starting the check when a worker turns
   unhealthy would save about 45 s, but would start more checks just as a partition begins.
-- **Frequent faults postpone the recovery.** In the [history check](history-check.md) of 427a74b, no lost file was replaced until
+- **Frequent faults postpone the recovery.** In the [history check](earlier-history-checks.md) of 427a74b, no lost file was replaced until
   the faults ended, up to 457 s later: each takeover restarts the check, and a confirmed loss is not stored. A record of the
   loss would help only after one check has ended. Verifying exchange files at their write would prevent this kind of loss,
   so that option deserves a measurement.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The [history check](history-check.md) on separate machines found two jobs that exited with 0 although some of their output
+The [history check](earlier-history-checks.md) on separate machines found two jobs that exited with 0 although some of their output
 files were unreadable. One was the 41 GB main job. MooseFS ran with all its durability settings.
 
 A chunkserver acknowledges each block, but keeps the blocks' CRCs in memory until the write session ends. When the servers

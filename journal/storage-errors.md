@@ -3,7 +3,7 @@
 ## Problem
 
 A storage fault may stall a job or give exit code 5. It must not refuse or fail a valid job, because a workflow scheduler
-does not retry those. The [history check](history-check.md) found one such failure in 89 jobs, and one failure without
+does not retry those. The [history check](earlier-history-checks.md) found one such failure in 89 jobs, and one failure without
 its cause. Faults on real machines hit few of the several hundred calls of a job, so more were likely.
 
 ## The two findings on separate machines

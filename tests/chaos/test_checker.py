@@ -90,7 +90,7 @@ SKIPPED: list[Event] = [
 ]
 SHARDED: list[Event] = [replace(JOB, shard_hashes=("x", "y")), RUN, COMPLETE]
 UPDATES: list[Event] = [
-    *(Job(job_id, "/out", "update", ("--overwrite",), "update", "conflict") for job_id in "abc"),
+    *(Job(job_id, "/out", "update", ("--overwrite", "--max-bad-files"), "update", "conflict") for job_id in "abc"),
     *(build_command(job_id, "run", 0, 10, 0) for job_id in "ab"),
     build_command("c", "run", 0, 10, 1, "conflict"),
     build_command("c", "cancel", 11, 12, 0),
@@ -109,6 +109,10 @@ RESUMED_OVERWRITE = [
 ]
 
 
+def build_second_snapshot(job_id: str) -> Execution:
+    return Execution(job_id, "snapshot0-00000000-ffffffff", 1, "second", 6)
+
+
 def build_listing(newer_job_count: int, *job_ids: str) -> Command:
     job_ids += tuple(f"newer{index}" for index in range(newer_job_count))
     return Command("", "list", 11, 12, 0, "", {"job_ids": job_ids})
@@ -117,6 +121,7 @@ def build_listing(newer_job_count: int, *job_ids: str) -> Command:
 CORRECT_HISTORIES: dict[str, list[Event]] = {
     "same shards": [*SHARDED, replace(CONTENT, shard_hashes=("x", "y"))],
     "updates": [*UPDATES, WriterList("/out", ("b", "a"), 15)],
+    "snapshot of a replaced input": [*UPDATES, WriterList("/out", ("a", "b"), 15), build_second_snapshot("c")],
     "overwrite resumed after a conflict": RESUMED_OVERWRITE,
     "job listed": [*COMMITTED, build_listing(0, "a")],
     "job older than the listed ones": [*COMMITTED, build_listing(20)],
@@ -167,6 +172,7 @@ VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
     "update lost": ("exactly once", [*UPDATES, WriterList("/out", ("a",), 15)]),
     "update repeated": ("exactly once", [*UPDATES, WriterList("/out", ("a", "b", "b"), 15)]),
     "failed update applied": ("exactly once", [*UPDATES, WriterList("/out", ("a", "b", "c"), 15)]),
+    "snapshot of an intact input": ("P3", [*UPDATES, build_second_snapshot("a")]),
     "updates not read": ("exactly once", UPDATES),
     "overwrite of an unseen commit": ("P1", [*EARLIER_OVERWRITE, build_command("b", "wait", 15, 30, 0)]),
     "job not listed": ("job index", [*COMMITTED, build_listing(19)]),

@@ -16,6 +16,7 @@ from tools.chaos.history import (
     Digest,
     Event,
     Execution,
+    Job,
     Leftovers,
     NodeExit,
     Takeover,
@@ -161,12 +162,18 @@ def _check_saved_work(history: History) -> Iterator[str]:
             # Skipping a file changes the input of a task once.
             job, generations = history.jobs.get(execution.job_id), unexplained_generations[task[:2]]
             generations.add(execution.generation)
-            if len(generations) > (len(job.bad_files) if job else 0):
+            if len(generations) > (_count_bad_files(history, job, execution.task_id) if job else 0):
                 yield f"{task} was recomputed, although none of its files was found lost"
         if execution.dispatched_at is not None and task in commit_times:
             delay = execution.dispatched_at - commit_times[task]
             if delay > CLOCK_TOLERANCE_SECONDS:
                 yield f"{task} ran again as {execution.attempt_id}, dispatched {delay:.1f} s after its commit"
+
+
+def _count_bad_files(history: History, job: Job, task_id: str) -> int:
+    """An update whose rival has replaced its input tries to skip the missing files in a new snapshot, and must fail."""
+    has_lost = job.expected == "update" and history.get_final_outcome(job.job_id) != "committed"
+    return len(job.bad_files) + (has_lost and "--max-bad-files" in job.options and task_id.startswith("snapshot"))
 
 
 def _check_single_winner(history: History) -> Iterator[str]:

@@ -1,4 +1,6 @@
-# Checking the guarantees from the outside
+# The history checks up to 0.6.0
+
+[history-check.md](history-check.md) has the latest check, and the rules that it added.
 
 **Problem.** The simulator and the crash-point tests are written by the authors of the code, against a model of storage.
 Nothing showed that the guarantees hold on a real file service, on separate machines, as a client sees them.
