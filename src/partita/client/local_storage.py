@@ -28,6 +28,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.mount import create_directories, initialize_storage
 from partita.storage.posix import PosixStorage
 from partita.storage.publish import is_publication_undone
+from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.submission import get_user_name, is_generated_job_id, list_job_ids, list_open_job_ids
 
 _HOST_LOCK_PREFIX = "lock-"
@@ -54,7 +55,7 @@ class LocalStorage:
             create_directories(directory, 0o700)
             descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
         except OSError as error:
-            if error.errno in OUTAGE_ERRNOS:
+            if error.errno in (*OUTAGE_ERRNOS, *NO_SPACE_ERRNOS):
                 raise
             if isinstance(error, PermissionError) and _find_owner(directory) not in (None, os.geteuid()):
                 raise PlanningError(
