@@ -119,6 +119,12 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
   Its link gave `EEXIST`, its read `ENOENT`, and the driver, which had loaded the job before that commit, retried the task there.
   The repetition costs only time. The checker exempted such a worker, until it became [a known issue](bugs/bug-hidden-task-record.md).
 
+## A schedule with more work than its deadline allows
+
+Seed 930091 with `--state --slow-writes --functions` misses the liveness deadline of 1,500 s, at b3147a14 too. One job has about 1,200 distinct tasks,
+the last stage runs on one unit of a resource, and 40% of the attempts keep waiting in fsync after the faults end. No task starts more than four times, and
+tasks still commit at the deadline. The deadline was left as it is.
+
 ## Campaigns of version 0.5.0
 
 | Seed | Finding | Outcome |

@@ -96,7 +96,7 @@ def add_definition_options(parser: argparse.ArgumentParser) -> None:
 
 
 def add_script_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("script", metavar="JOB.sql", help="SET, CREATE MACRO and CREATE VIEW statements, then COPY")
+    parser.add_argument("script", metavar="JOB.sql", help="settings, macros, views, tables and variables, then COPY")
     add_definition_options(parser)
     group = parser.add_argument_group("output options")
     group.add_argument(

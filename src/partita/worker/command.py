@@ -17,7 +17,10 @@ from partita.worker.resources import choose_slots
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser)
     parser.add_argument(
-        "--slots", type=parse_positive_integer, metavar="N", help="concurrent tasks (default: the permitted cores)"
+        "--slots",
+        type=parse_positive_integer,
+        metavar="N",
+        help="concurrent tasks (default: the permitted cores, as memory allows)",
     )
     parser.add_argument(
         "--task-memory", metavar="SIZE", help="resident memory limit of a task (default: 80%% of the memory / slots)"
