@@ -61,8 +61,12 @@ start of an adopted attempt. The second case covers a kill before the stage's fi
 | 64,000 slots, killed at 15%, after | 44 to 100 | 0 | 81 s |
 | The same, twice | 30 to 590 | 0 | 190 s; the other was stopped after its commit |
 
-The runs on 64,000 slots do not test the target. Other programs shared their seven cores, and each synthetic worker process got 30% of one. In the first, all remaining tasks
-were already queued on the workers at the kill, and the driver counted 64,000 busy slots while the workers' log shows 38%. It needs idle cores.
+The runs on 64,000 slots do not test the target. Other programs shared their seven cores, and each synthetic worker process got 30% of one. In the first, the new driver
+counted 64,000 busy slots, with assignments queued behind them, while the workers' log shows 38%. The figure needs idle cores.
+
+The figure also covers the stage's tail. In `paused-driver`, on 12,800 slots, at least 95% were busy in every sample of the 85 s after the fault, and the figure was 93 s.
+`keys`, without a fault, has the same dip: 95 to 82% in the 11 s before its last task starts. The guess was the limit of 256 recalls in flight.
+With 2,048, side by side, the figure was 108.8 s against 107.5, so the limit stays. Both started only about 600 tasks a second there; whether the driver or the synthetic workers bound that was not found.
 
 ## 300 jobs on 2,000 workers
 
@@ -114,7 +118,7 @@ The benchmark's storage charges nothing for an open, so more tasks would raise i
 | Before | 7.6, 8.4, 6.9 | 6.5, 6.7, 6.1 |
 | After | 4.7, 4.4, 24.2 | 3.7, 3.8, 8.6 |
 
-In the last run the busy slots stood still for over 10 s beside seven simulator processes, probably because workers were silent. On 64,000 slots the wave took about 12 s instead of 22 to 26, in single runs.
+In the last run the busy slots stood still for over 10 s beside seven simulator processes, probably because workers were silent. On 64,000 slots the wave took 17 s instead of 24, in single runs at different loads.
 Refilling the queues in batches was not built: it would spread a stage's last tasks unevenly.
 
 **The commit** has no hot function:
