@@ -115,7 +115,7 @@ def test_outputs_read_only_their_partitions():
     duckdb.execute(f"COPY (SELECT *, id % 5 AS day FROM {PAGES}) TO 'days' (FORMAT parquet, PARTITION_BY day)")
     queries = ["FROM v WHERE day = 1 AND id > 99", "FROM v WHERE day = 1 AND id <= 99", "FROM v WHERE day = 2"]
     plan = run_and_compare("FROM 'days/*/*.parquet'", queries)
-    assert [source.file_count for source in plan.sources] == [1, 1]
+    assert [source.file_count for source in plan.sources if not source.is_key_check] == [1, 1]
 
 
 @pytest.mark.parametrize(
