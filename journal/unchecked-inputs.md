@@ -38,6 +38,18 @@ Wrong guesses:
 - The file's header decides for CSV. If the other files have one column, no delimiter is pinned, and `id,k` was one field. The check now tries each delimiter in that line.
 - A suppressed error ends with its statement. The session remembered a truncated gzip stream, and raised it at the end of the task.
 
+### Lost blocks on another file system
+
+An excluded file counts as lost if it stays unreadable while writes to the job directory succeed. That proves nothing about another file system,
+so a local run over MooseFS inputs stalled until `--stall-timeout`. Partita must not write beside an input, so two read-only probes were tried:
+
+| Probe | Result on MooseFS |
+|---|---|
+| `statvfs` reports capacity | It detects killed chunkservers and a killed master. With paused chunkservers it passed, and an intact file would have escaped the check. |
+| An uncached read of the call's first included file | Chosen. It fails with paused chunkservers too, although that file was just read. |
+
+The job still waits if that file is empty or on a third file system, or if the filter excludes every file.
+
 ## A copy of a field that was detected as JSON
 
 One `NaN` makes `url` a `JSON` column. A copy declared that type, and the next job compared `"a.org"`, with quotes, to its blocklist.

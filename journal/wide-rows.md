@@ -89,6 +89,21 @@ failed attempts per job on megabyte pages. It has a price under a low limit: 800
 55 s instead of 23 s (one run each, a busy machine), since every part writes 300 files for compaction to join. Parts of half
 of DuckDB's limit left the stage's own query too little memory.
 
+## Sorting 1,500 columns
+
+`ORDER BY` over 6,000 rows of 1,500 columns was reported to take 93 s with 400 MB, and over 200 s with 1 GB. That data was not kept, and the
+report did not reproduce on integers, doubles and short text in equal shares. `partita run --slots 2`, load average 50 to 80 on 32 cores,
+one run each. Every output equals DuckDB's, which takes 1.3 s with 400 MB and 1.4 s with 1 GB on one thread.
+
+| Input files | Task memory | Job (s) | CPU of the scan stage (s) | CPU of the sort and write (s) | Failed attempts |
+|---|---|---|---|---|---|
+| 6 | 400 MB | 29.9 | 35.4 | 17.9 | 0 |
+| 6 | 1 GB | 15.8 | 10.7 | 17.6 | 0 |
+| 1 | 400 MB | 23.5 | 4.9 | 19.1 | 2 |
+| 1 | 1 GB | 18.4 | 8.2 | 17.5 | 0 |
+
+So these jobs neither hang nor retry in a loop, but use 17 to 42 times DuckDB's time in CPU. Each of the six sort tasks takes 3 s for about 1,000 rows. They were not profiled.
+
 ## Not done
 
 - `QUALIFY text <> lag(text) OVER (...)` on one key of 800 MB still fails under 512 MB, because the stage compares the

@@ -12,6 +12,7 @@ from unittest import mock
 
 import duckdb
 import msgspec
+import pyarrow as pa
 
 from partita.client.request import JobRequest
 from partita.client.submission import submit_to_cluster
@@ -58,6 +59,7 @@ _DATA_ERROR = re.compile("Conversion Error|Out of Range Error")
 _LOST_NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9].*, which would be lost: .* reads it as TIME(STAMP)?[. ]")
 """Such a message proves the loss by itself, because these types hold microseconds."""
 _CSV_REFUSAL = re.compile(r"is unusable: ((the row in )?line \d+ |skip = |ignore_errors would drop)")
+_DOUBLED_BACKSLASHES = re.compile("input file (.*) is unusable: the backslashes of its quoted values are all doubled")
 _ROUNDED_TEXT_INTEGER = re.compile(r"holds '(-?\d{16,})', which would be lost: .* reads it as DOUBLE")
 _ROUNDED_INTEGER = re.compile(r"the output would round the value (.*) of column")
 
@@ -273,13 +275,20 @@ def _reports_loss(message: str, query: Query) -> bool:
         return float(match[1]) != int(match[1]) and "CAST(#2 AS" not in query.sql
     if re.search('holds ".*, which would keep its quotes', message):
         return "CAST(#3 AS" in query.sql or query.sql.startswith("FROM read_json")
-    if "the backslashes of its quoted values are all doubled" in message:
-        return '"escape"' not in query.sql
+    if match := _DOUBLED_BACKSLASHES.search(message):
+        return '"escape"' not in query.sql and _has_only_doubled_backslashes(match[1])
     if re.search(r"holds -?\d.*, which would be ordered as text", message):
         return "ORDER BY" in query.sql
     if _CSV_REFUSAL.search(message):
         return query.contradicts_csv_dialect
     return "which would be lost" in message and query.may_lose_values
+
+
+def _has_only_doubled_backslashes(path: str) -> bool:
+    """Whether the quoted values of a CSV file hold backslashes, all of them in pairs, and no doubled quote."""
+    with pa.input_stream(path) as stream:
+        text = b" ".join(re.findall(rb'"([^"]*(?:""[^"]*)*)"', stream.read()))
+    return b"\\" in text and b"\\" not in text.replace(b"\\\\", b"") and b'"' not in text
 
 
 def _find_features(plan: Plan) -> set[str]:

@@ -61,6 +61,21 @@ def test_csv_refusal_needs_a_contradicting_option(tmp_path: Path) -> None:
         assert check.check_seed(seed).status == "failed"
 
 
+def test_refusal_of_doubled_backslashes_is_lossy_input(tmp_path: Path) -> None:
+    seed = 140100583
+    assert DifferentialCheck("text", seed // SEEDS_PER_DATASET, tmp_path).check_seed(seed).status == "lossy_input"
+
+
+@pytest.mark.parametrize("row", ['"a",b', r'"a",b\\c', r'"a\\b","c\d"', r'"a\\b","c""d"'])
+def test_refusal_of_doubled_backslashes_needs_them_in_the_file(tmp_path, monkeypatch, row):
+    (path := tmp_path / "input.csv").write_text(f"x,y\n{row}\n")
+    check = DifferentialCheck("text", 0, tmp_path)
+    message = f"input file {path} is unusable: the backslashes of its quoted values are all doubled"
+    monkeypatch.setattr(check, "_generate_valid_query", lambda _: Query("", f"FROM read_csv('{path}')"))
+    monkeypatch.setattr(check, "_run_job", mock.Mock(side_effect=PermanentTaskError(message)))
+    assert check.check_seed(1).status == "failed"
+
+
 @pytest.mark.parametrize(
     ("expected", "files", "difference"),
     [

@@ -208,6 +208,8 @@ class Source(Record, frozen=True):
     """A filter excludes every listed file: the one that an empty scan keeps, or those of is_key_check."""
     is_key_check: bool = False
     """No stage scans the files. The snapshot only compares the hive keys in field_usage with their stored columns."""
+    included_path: str = ""
+    """With is_key_check, a file of the call that no filter excludes. Reading it tells lost blocks from an outage."""
     max_directory_entry_count: int = 0
     """The size of the largest directory that holds one of the files, as far as it is known."""
     excess_bucket_row_count: int = 0

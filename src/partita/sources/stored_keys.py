@@ -34,6 +34,7 @@ def add_key_checks(
             estimated_row_count=0,
             is_fully_pruned=True,
             is_key_check=True,
+            included_path=next((file.path for file in listing if file.path not in excluding_keys), ""),
         )
         plan = replace(job.plan, sources=(*job.plan.sources, check_source))
         # A file that is still being written must not fail the job, so the listing demands no version.

@@ -1,7 +1,8 @@
 """Tells lost intermediate files from an outage, although reads of both give the same errors."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 from partita.model.assignment import ByteRange
 from partita.storage.interface import Storage, translate_storage_errors
@@ -39,16 +40,29 @@ def probe_job_directory(store: JobStore) -> None:
 
 
 @translate_storage_errors()
-def has_lost_blocks(directory: Storage, path: str) -> bool:
-    """Like find_lost_files, for an absolute path. Writes to directory prove nothing about another file system."""
+def has_lost_blocks(directory: Storage, path: str, reference_path: str) -> bool:
+    """Like find_lost_files, for an absolute path.
+
+    Writes to directory prove nothing about another file system. There, uncached reads of reference_path must succeed.
+    """
     status = os.stat(path)
-    if status.st_dev != os.stat(directory.resolve_path("")).st_dev:
+    if status.st_dev == os.stat(directory.resolve_path("")).st_dev:
+        probe: Callable[[], object] = partial(probe_write, directory)
+    elif reference_path and (reference := os.stat(reference_path)).st_size and reference.st_dev == status.st_dev:
+        probe = partial(directory.read_file, reference_path, max_bytes=1, use_cache=False)
+    else:
         return False
-    probe_write(directory)
-    return not _is_intact(directory, path, status.st_size, None)
+    probe()
+    return not _is_intact(directory, path, status.st_size, None, probe)
 
 
-def _is_intact(directory: Storage, path: str, size_bytes: int, byte_range: ByteRange | None) -> bool:
+def _is_intact(
+    directory: Storage,
+    path: str,
+    size_bytes: int,
+    byte_range: ByteRange | None,
+    probe: Callable[[], object] | None = None,
+) -> bool:
     if byte_range is None:
         reads = [(offset, 1) for offset in range(0, size_bytes - 1, _SAMPLE_INTERVAL_BYTES)]
     else:
@@ -60,4 +74,4 @@ def _is_intact(directory: Storage, path: str, size_bytes: int, byte_range: ByteR
             directory.read_file(path, offset, byte_count, use_cache=False)
         return directory.read_file(path, size_bytes - 1, max_bytes=2, use_cache=False)
 
-    return len(read_unless_lost(directory, read_to_last_byte, _CONCLUSIVE_READ_SECONDS) or b"") == 1
+    return len(read_unless_lost(directory, read_to_last_byte, _CONCLUSIVE_READ_SECONDS, probe) or b"") == 1

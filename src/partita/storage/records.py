@@ -7,6 +7,7 @@ import time
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -145,12 +146,16 @@ def read_recomputable_record(directory: Storage, name: str, offset: int = 0) -> 
 
 
 def read_unless_lost(
-    directory: Storage, read_file: Callable[[], bytes], conclusive_seconds: float = math.inf
+    directory: Storage,
+    read_file: Callable[[], bytes],
+    conclusive_seconds: float = math.inf,
+    probe: Callable[[], object] | None = None,
 ) -> bytes | None:
     """Return None if the file is absent, and no bytes if it stays unreadable while writes to directory succeed.
 
     A file service gives the same errors for a file whose blocks are lost and during an outage. A repeated read that
     blocks for conclusive_seconds is the last. The first never is: one that began in an outage can fail after its end.
+    probe replaces the writes, and must fail or block during an outage.
     """
     for read_index in range(_UNREADABLE_AFTER_READ_COUNT):
         started_at = time.monotonic()
@@ -162,7 +167,7 @@ def read_unless_lost(
             if error.errno not in _LOSS_ERRNOS:
                 raise
         read_seconds = time.monotonic() - started_at
-        probe_write(directory)
+        (probe or partial(probe_write, directory))()
         if read_index > 0 and read_seconds >= conclusive_seconds:
             break
     return b""

@@ -222,7 +222,8 @@ class _KeyCheckBuilder(_SnapshotBuilder):
             with translate_input_errors(path, self._context):
                 yield
         except StorageUnavailableError:
-            if is_object_url(path) or not has_lost_blocks(PosixStorage(self._context.job_directory), path):
+            directory = PosixStorage(self._context.job_directory)
+            if is_object_url(path) or not has_lost_blocks(directory, path, self._source.included_path):
                 raise
             self._unreadable_paths.add(path)
         except InputFileError as error:
