@@ -7,11 +7,13 @@ arguments, because a checkpoint takes memory and time in proportion to the table
 import dataclasses
 import json
 import logging
+import os
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
+from partita.files.posix.real_paths import OUTAGE_ERRNOS
 from partita.files.s3.client import write_object
 from partita.model import thresholds
 from partita.model.errors import PlanningError
@@ -22,6 +24,7 @@ from partita.storage.delta.snapshot import DamagedLogError, read_snapshot
 from partita.storage.interface import FileTree, Storage
 from partita.storage.layout import TEMPORARY_SUFFIX
 from partita.storage.posix import PosixStorage
+from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.trees import ObjectTree, select_tree
 
 _MAX_ENTRY_COUNT = 10
@@ -109,10 +112,18 @@ def _add_page_checksums(path: Path) -> None:
 
 
 def main() -> None:
+    """Exits with EX_TEMPFAIL on unreachable or full storage."""
     storage_directory, table_path, version, umask, *options = sys.argv[1:]
-    root = ObjectTree(table_path) if is_object_url(table_path) else PosixStorage(storage_directory)
-    with root.open_directory(table_path) as table:
-        _write_checkpoint(table, int(version), int(umask), _DAMAGED_ENTRY_OPTION in options)
+    try:
+        root = ObjectTree(table_path) if is_object_url(table_path) else PosixStorage(storage_directory)
+        with root.open_directory(table_path) as table:
+            _write_checkpoint(table, int(version), int(umask), _DAMAGED_ENTRY_OPTION in options)
+    except Exception as error:
+        error_numbers = {getattr(item, "errno", None) for item in (error, error.__cause__)}
+        if error_numbers.isdisjoint((*OUTAGE_ERRNOS, *NO_SPACE_ERRNOS)):
+            raise
+        sys.stderr.write(f"{error!r}\n")
+        sys.exit(os.EX_TEMPFAIL)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,11 @@
 """The last step before a table's commit intent: checks what the new version takes over from the previous one."""
 
+import os
 import time
 from contextlib import suppress
 from subprocess import CalledProcessError
 
-from partita.model.errors import PlanningError
+from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.job import Resumption
 from partita.model.plan import TableSink
 from partita.model.table import TableFile
@@ -86,6 +87,9 @@ def _prepare_full_refresh(store: JobStore, table: FileTree, sink: TableSink, res
             run_checkpoint_process(store.storage, sink.path, version, sink.umask, allows_damaged_entry=True)
         except CalledProcessError as error:
             reason = error.stderr.strip().rpartition("\n")[2]
+            if error.returncode < 0 or error.returncode == os.EX_TEMPFAIL:  # The commit is then repeated.
+                reason = reason or f"its process died of signal {-error.returncode}"
+                raise StorageUnavailableError(f"cannot write a checkpoint of {sink.path}: {reason}") from error
             raise PlanningError(
                 f"cannot write the checkpoint that precedes a full refresh of {sink.path}: {reason}\n"
                 "Repair that and resume the job, or write the table to another path."
