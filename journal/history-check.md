@@ -1,6 +1,6 @@
 # The history check of 0.7.0
 
-The model that ran it wrote none of the checked code, apart from the two fixes below. [Earlier checks](earlier-history-checks.md) has the design of `tools/chaos`,
+The model that ran it wrote none of the checked code, apart from the three fixes below. [Earlier checks](earlier-history-checks.md) has the design of `tools/chaos`,
 its earlier rules, and the runs on separate machines.
 
 ## Problem
@@ -61,7 +61,41 @@ They come from the project's brief, the list for 0.5.0, and the guarantees and r
 
 ## Runs
 
-The counts follow the repeat on the final source.
+The runs had six cores of a machine that was overloaded, with a load of 50 to 370 on 32 cores, and both profiles of a seed ran at once. So jobs were few and slow, and most overlapped a fault.
+Seeds 21 and 22 repeated the check after the source freeze. The fix for seed 22 followed the last run.
+
+| Seed | Commit | Profiles | Seconds of faults | Jobs | Committed | Table versions | Faults | Epochs | Reports |
+|---|---|---|---|---|---|---|---|---|---|
+| 12 | ed1c1e0f | Both | 400 | 149 | 130 | 37 | 82 | 19 | 0 |
+| 13 | 03ef7130 | Both | 340 | 113 | 103 | 37 | 71 | 16 | 3, errors of the check |
+| 14 | 3f148ff3 | Both | 340 | 113 | 95 | 30 | 64 | 19 | 0 |
+| 15 | 6bad8750 | `scaled` | 450 | 122 | 110 | 13 | 41 | 12 | 6, errors of the check |
+| 16 | 6bad8750 | `default` | 450 | 194 | 169 | 53 | 50 | 11 | **1**, fixed |
+| 17 | c80f99b9 | Both | 340 | 149 | 130 | 34 | 69 | 11 | 0 |
+| 21 | 4d9fb5fa | Both | 340 | 163 | 142 | 29 | 67 | 14 | 0 |
+| 22 | 9d9eb6ab | Both | 340 | 188 | 171 | 39 | 66 | 15 | **1**, fixed |
+
+**No output or table version was wrong or lost** in 1,191 jobs, 1,050 commits and 860,171 polls. The other jobs were cancelled or refused. 45 attempts lost a commit race.
+Tasks were recomputed only for a bad or replaced input file.
+
+The logs and reports show that each mechanism ran. A mechanism within a job counts only if that job committed, so that its rows were compared.
+
+| Mechanism | All runs | Seeds 21 and 22 |
+|---|---|---|
+| Main job; its refresh | 99; 116 | 33; 34 |
+| Those with a hot key in the report; refreshes of any query that reused rows | 117; 75 | 35; 22 |
+| Scan groups; merge groups; groups out of memory | 230; 659; 18 | 86; 238; 6 |
+| Prefixes for a drain; a preemption; a borrowed slot | 82; 47; 6 | 38; 16; 2 |
+| Overwrites that failed on a newer commit and were resumed; updates that lost a race | 28; 40 | 11; 13 |
+| Jobs with a killed client; ids that exited with 6; jobs with tasks from an earlier driver | 186; 122; 311 | 46; 29; 90 |
+| Jobs of a further scheduler; replaced schedulers; moved leases | 48; 17; 173 | 13; 4; 22 |
+| Listings from the job index | 627 | 189 |
+| `pipeline.sql`; tasks of later iterations; outputs of shards | 25; 763; 50 | 7; 303; 15 |
+| Jobs that used cached results; a retained run | 42; 136 | 14; 37 |
+| Table versions in S3; other jobs that read from S3 | 145; 38 | 36; 12 |
+
+After each run the checker gets up to 13 copies of the history, each with one wrong record, such as a lost row, reordered shards, a repeated update, a second winner,
+a prefix that overlaps its remainder, or an overwrite of an unseen commit. It reported every one.
 
 ## Findings
 
@@ -69,6 +103,7 @@ The counts follow the repeat on the final source.
 |---|---|
 | On storage that a group shares, a submitter who was killed between `mkdir` and `chmod` of an index directory blocked every other user's submissions | Found by reading, reproduced in a test and [fixed](job-index.md#directories-that-every-member-can-write). The simulator found a defect in the first fix. |
 | A local run that started on full storage exited with 3, and advised another directory (seed 16) | It now exits with 5, as for any other storage error. |
+| A `--full-refresh` failed with an empty reason when the driver's checkpoint process was killed (seed 22). By the code, an outage in that process did the same. A resume committed it. | A signal, an outage or full storage now repeats the commit. |
 
 Two kinds of report were errors of the check:
 
@@ -85,7 +120,9 @@ These ran once, on real processes and a local disk, and are not in the repositor
 | Attempt | Result |
 |---|---|
 | Submit with 0 to 25 free inodes or 0 to 5 free blocks, in a third of the cases without an index; then `status`, `gc` and a retry | Each job was listed exactly if it existed, and committed at the retry. |
-| Kill a submission before one of its changes to storage, and `gc` while it rebuilds the index (18 points) | The same. `gc --retention 0` then found every job. |
+| Kill a submission before one of its changes to storage (38 points), and `gc` while it rebuilds the index (18 points) | The same. `gc --retention 0` then found every job. |
 | While tasks are queued before their stage's first commit: kill the driver, kill, drain, pause or add a worker, cancel, remove a queued task's file, submit an urgent job | Exact in all cases. The urgent job took 3.6 s beside tasks of 27 s. |
 | A new driver reads a busy worker's hello after 55, 60 or 68 s or never, blocks for 70 s, or the worker is drained meanwhile | Exact, and no task was executed twice. A hello that is read after the timeout of 60 s still joins, and counts its two attempts as lost. At 68 s it also replaces the live connection once. |
 | A group on six slots exceeds its memory, alone and with a rival job, a drain, a pause of the worker or a takeover | Exact, with 4 failed groups each. With the change of ed6535ab reverted, the worker crashes with `EBADF`, so the attempt reaches it. |
+
+The first sweep of kills passed without reaching the index: it counted the `link` calls that revalidate a name as changes, and ended after 40.
