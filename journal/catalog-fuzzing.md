@@ -146,11 +146,13 @@ Seed 81502241 failed the value check: like `list_select`, `list_zip` pads with N
 
 ## Before release 0.7.0
 
-Seed 140103823 lost a row with exit code 0. In `one_row LEFT JOIN pages`, the left side has no origin, so the row id was the right side's position, which is NULL
+Of 6,000 queries from seed 140100000 at b3147a14, five failed. Seed 140103823 lost a row with exit code 0. In `one_row LEFT JOIN pages`, the left side has no origin, so the row id was the right side's position, which is NULL
 without a match. The join that fetches stored rows by that id then dropped the row. Such an id is now a digest. No release had that join. The directed test failed
 with `--late-materialization on`, and passed with the default, whose costs chose another plan for it.
 
 Seeds 140100215 and 140102335 are the known issue of invalid casts in a table's query. Seeds 140100583 and 140102167 are intended refusals, which the fuzzer now recognizes.
+
+After that fix, 2,500 queries each of `nesting` and `selections` from seed 142000000 gave no wrong row. Seed 142001286 of `nesting` failed on an unguarded cast that DuckDB skips.
 
 ## Rules and limits
 
