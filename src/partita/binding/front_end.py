@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -11,21 +11,26 @@ import msgspec
 
 from partita.binding.definitions import (
     DYNAMIC_QUERY_NAMES,
-    list_column_references,
     list_defined_names,
     list_names,
     list_unused_views,
     list_used_definitions,
 )
 from partita.binding.script_tables import ScriptTables
+from partita.binding.source_tables import (
+    SourceResolver,
+    SourceTables,
+    check_column_names,
+    create_source_table,
+    is_file_variable,
+    refuse_reading_variable,
+)
 from partita.binding.table_variables import (
     MACRO_PREFIX_PATTERN,
     TableVariables,
     check_constant_use,
     defer_table_variables,
 )
-from partita.binding.variable_inputs import check_unchanged, check_variable_input
-from partita.binding.variable_readers import create_reader_view, inline_csv_readers, is_excluded_file
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_query import BoundQuery, name_statement, read_clock
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
@@ -36,32 +41,21 @@ from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.json_usage import find_json_origins
 from partita.duckdb_adapter.large_integers import find_large_integer_columns
 from partita.duckdb_adapter.reader_calls import ReaderCall
-from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FORMATS, infer_reader_name
+from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FORMATS
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
 from partita.duckdb_adapter.script import Script, SetupStatement, format_redefinition
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
-from partita.duckdb_adapter.variable_settings import ignore_float_bounds
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
-from partita.formats.registry import get_format
-from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
-from partita.model.functions import PythonFunction
 from partita.model.identifiers import fold_case
 from partita.model.plan import FieldUsage, InputFile, ParquetOptions, Source
-from partita.model.table import HIDDEN_COLUMN_PREFIX
 from partita.udf.arguments import (
     check_bind_time_arguments,
-    list_shadowing_macros,
     register_variant_check,
 )
 from partita.udf.registration import apply_time_zone, register_functions
-
-SourceResolver = Callable[
-    [duckdb.DuckDBPyConnection, str, Sequence[str], Mapping[str, str]], tuple[Source, tuple[InputFile, ...]]
-]
-"""Has the signature of resolve_source."""
 
 _CLOCK_NAMES = list_function_names("clock") | {
     "ago",
@@ -72,7 +66,6 @@ _CLOCK_NAMES = list_function_names("clock") | {
 }
 _UNREPEATABLE_NAMES = _CLOCK_NAMES | list_function_names("random", "unrepeatable") | {"sample", "tablesample"}
 _QUERY_KINDS = ("table", "insert", "table_variable")
-_MISSING_SOURCE_ERROR = re.compile(rf'{SOURCE_TABLE_PREFIX}\d+"? does not exist')
 _VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".join(VIRTUAL_COLUMNS)})"')
 
 
@@ -110,7 +103,7 @@ class _ScriptBinder:
         binder.create_private_catalog()
         self._script = script
         self._binder = binder
-        self._sources = _SourceTables(binder, resolve)
+        self._sources = SourceTables(binder, resolve)
         self._replacer = _build_replacer(binder, script.setup_statements, self._sources.create_table)
         self._tables = ScriptTables(binder, self._replacer.replace_readers)
         self._variables = TableVariables(binder, list_defined_names(script.setup_statements, "table_variable"))
@@ -137,7 +130,7 @@ class _ScriptBinder:
         for source, listing in zip(sources, self._sources.listings, strict=True):
             check_time_columns(source, self._binder)
             texts = _list_script_texts(script)
-            self._sources.warnings += _check_column_names(self._binder.connection, source, listing, texts, names)
+            self._sources.warnings += check_column_names(self._binder.connection, source, listing, texts, names)
         settings = [statement.name for statement in statements if statement.kind == "setting"]
         return BoundScript(
             tuple(self._queries),
@@ -184,7 +177,7 @@ class _ScriptBinder:
 
     def _set_variable(self, statement: SetupStatement) -> None:
         query, macro_names = "", list_defined_names(self._script.setup_statements, "macro")
-        if _is_file_variable(statement):
+        if is_file_variable(statement):
             if "delta_scan" in list_names(statement.body) - macro_names:
                 raise UnsupportedQueryError(
                     "delta_scan in SET VARIABLE",
@@ -268,21 +261,6 @@ def _name_statement(label: str) -> Iterator[None]:
             raise
 
 
-def _check_column_names(
-    connection: duckdb.DuckDBPyConnection,
-    source: Source,
-    listing: Sequence[InputFile],
-    texts: Sequence[str],
-    output_names: Collection[str],
-) -> list[str]:
-    """Returns warnings."""
-    if not (listing and source.is_text):
-        return []
-    names = {name for text in texts for name in list_column_references(text)}
-    paths = (file.path for file in listing)
-    return get_format(source.format).check_column_names(connection, source, paths, names, output_names)
-
-
 def _bind_query(
     query: str,
     binder: Binder,
@@ -337,7 +315,7 @@ class SessionBinder:
 
     def _update_table(self, call: ReaderCall) -> str:
         name = self._table_names.setdefault(call, f"{SOURCE_TABLE_PREFIX}{len(self._table_names)}")
-        _create_source_table(self._binder, self._resolve, call, name)
+        create_source_table(self._binder, self._resolve, call, name)
         return name
 
 
@@ -354,7 +332,7 @@ def list_reader_calls(script: Script, connection: duckdb.DuckDBPyConnection) -> 
     replacer = _build_replacer(binder, script.setup_statements, record_call)
     for statement in _remove_unused_views(script).setup_statements:
         with suppress(PlanningError):
-            if _is_file_variable(statement):
+            if is_file_variable(statement):
                 replacer.replace_readers(f"SELECT {statement.body}")
             elif statement.kind in ("table", "insert"):
                 replacer.replace_readers(statement.body or "SELECT 1")
@@ -376,104 +354,6 @@ def _build_replacer(
     )
 
 
-def _create_source_table(
-    binder: Binder, resolve: SourceResolver, call: ReaderCall, name: str
-) -> tuple[Source, tuple[InputFile, ...]]:
-    function_name = call.function_name or infer_reader_name(call.paths[0])
-    if function_name is None:
-        raise PlanningError(
-            f"{call.paths[0]} is neither a view nor the path of a Parquet, CSV or JSON file. "
-            "For a directory, add /*.parquet; for another extension, call the reader, such as read_csv."
-        )
-    source, listing = resolve(binder.connection, function_name, call.paths, dict(call.options))
-    if any(column.name.lower().startswith(HIDDEN_COLUMN_PREFIX) for column in source.columns):
-        raise PlanningError(
-            f"{source.description} has a column named like one of Partita's own, __partita_*: rename it"
-        )
-    columns = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in source.columns)
-    binder.run_statement(f"CREATE OR REPLACE TABLE {name} ({columns})")
-    return source, listing
-
-
-class _SourceTables:
-    def __init__(self, binder: Binder, resolve: SourceResolver) -> None:
-        self._resolve = resolve
-        self._binder = binder
-        self._table_names: dict[ReaderCall, str] = {}
-        self.sources: list[Source] = []
-        self.listings: list[tuple[InputFile, ...]] = []
-        self.variable_files: list[InputFile] = []
-        self.warnings: list[str] = []
-        self._path_function_files: list[InputFile] = []
-
-    def record_paths(self, call: ReaderCall) -> Sequence[str] | None:
-        """call is one of PATH_FUNCTION_NAMES. Returns Source.expanded_paths."""
-        source, listing = self._resolve(self._binder.connection, str(call.function_name), call.paths, {})
-        self._path_function_files += listing if call.function_name != "glob" else ()
-        self.variable_files += listing
-        return source.expanded_paths
-
-    def create_table(self, call: ReaderCall) -> str:
-        if call not in self._table_names:
-            name = f"{SOURCE_TABLE_PREFIX}{len(self.sources)}"
-            source, listing = _create_source_table(self._binder, self._resolve, call, name)
-            self._table_names[call] = name
-            self.sources.append(source)
-            self.listings.append(listing)
-        return self._table_names[call]
-
-    def check_variable_inputs(self, query: str, script: Script) -> None:
-        """query is that of a variable, over the empty tables."""
-        names = list_names(query)
-        sources = add_field_usage(
-            self.sources, SOURCE_TABLE_PREFIX, [query], script, self._binder, has_text_result=True
-        )
-        for index, source in enumerate(sources):
-            if (name := f"{SOURCE_TABLE_PREFIX}{index}") in names:
-                check_refused_fields(source)
-                self.warnings += _check_column_names(self._binder.connection, source, self.listings[index], [query], ())
-                paths = [file.path for file in self.listings[index]]
-                is_excluded = partial(is_excluded_file, self._binder, query, name, source, paths)
-                check_variable_input(self._binder.connection, source, paths, is_excluded)
-
-    def set_variable(self, statement: SetupStatement, functions: Sequence[PythonFunction], query: str = "") -> None:
-        """Runs statement without the empty tables, so that it fails instead of reading one.
-
-        query is its value over those tables. It reads their listings, since DuckDB's own could have other files.
-        """
-        names, sql = list_names(query), statement.sql
-        self._binder.run_statement("BEGIN" + "".join(f"; DROP TABLE {name}" for name in self._table_names.values()))
-        try:
-            for macro in list_shadowing_macros(self._binder.connection, functions):
-                self._binder.run_statement(macro)
-            for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
-                if name in names:
-                    self.variable_files += listing
-                    create_reader_view(self._binder, name, source, [file.path for file in listing])
-            if query not in ("", f"SELECT {statement.body}"):
-                value = inline_csv_readers(query, self.sources, self.listings)
-                sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({value}\n)"
-            with ignore_float_bounds(self._binder.connection) if _is_file_variable(statement) else nullcontext():
-                self._binder.run_statement(sql)
-        except PlanningError as error:
-            if _MISSING_SOURCE_ERROR.search(str(error)):
-                raise _refuse_reading_variable() from error
-            if isinstance(error.__cause__, duckdb.OutOfMemoryException):
-                raise UnsupportedQueryError(
-                    f"The query of SET VARIABLE {statement.name}",
-                    "it exceeds the memory of the client, which does not spill",
-                    "write the value as a subquery of the main query",
-                ) from error
-            raise
-        self._binder.run_statement("ROLLBACK")  # It restores the tables, drops the macros and keeps the variable.
-        check_unchanged(self._binder.connection, self._path_function_files, lambda _: False)
-        self._path_function_files.clear()
-        for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
-            if name in names:
-                is_excluded = partial(is_excluded_file, self._binder, query, name, source, [f.path for f in listing])
-                check_unchanged(self._binder.connection, listing, is_excluded)
-
-
 def _remove_unused_views(script: Script) -> Script:
     unused = list_unused_views(script.setup_statements, (output.query for output in script.outputs))
 
@@ -493,7 +373,7 @@ def _check_variables(statements: Sequence[SetupStatement]) -> None:
         if statement.kind != "variable":
             continue
         if any("from" in list_names(used.body) for used in list_used_definitions(statement, statements[:index])):
-            raise _refuse_reading_variable()
+            raise refuse_reading_variable()
         definitions = (item.body for item in statements[:index] if item.kind in ("view", "macro"))
         if fold_case(statement.name) in variable_names and any("getvariable" in body.lower() for body in definitions):
             raise UnsupportedQueryError(
@@ -517,27 +397,15 @@ def _check_try_in_variables(script: Script) -> None:
                 )
 
 
-def _refuse_reading_variable() -> UnsupportedQueryError:
-    return UnsupportedQueryError(
-        "SET VARIABLE from a view or a macro that reads files",
-        "the job has not run when the variable is set",
-        "write the value as a subquery of the main query",
-    )
-
-
 def has_file_variable(script: Script) -> bool:
     """Whether a SET VARIABLE statement may read files. They are in no listing of the job."""
-    return any(map(_is_file_variable, defer_table_variables(script).setup_statements))
+    return any(map(is_file_variable, defer_table_variables(script).setup_statements))
 
 
 def is_unrepeatable_variable(statement: SetupStatement, earlier_statements: Sequence[SetupStatement]) -> bool:
     """Whether evaluating the SET VARIABLE statement again could give another value."""
     statements = [statement, *list_used_definitions(statement, earlier_statements)]
     return any(list_names(used.body) & (TABLE_KEYWORDS | _UNREPEATABLE_NAMES) for used in statements)
-
-
-def _is_file_variable(statement: SetupStatement) -> bool:
-    return statement.kind == "variable" and not TABLE_KEYWORDS.isdisjoint(list_names(statement.body))
 
 
 def _is_unrepeatable(script: Script) -> bool:

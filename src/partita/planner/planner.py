@@ -8,7 +8,8 @@ from dataclasses import dataclass, replace
 
 import duckdb
 
-from partita.binding.front_end import BoundScript, SourceResolver, bind_script
+from partita.binding.front_end import BoundScript, bind_script
+from partita.binding.source_tables import SourceResolver
 from partita.duckdb_adapter.binder import Binder, refuse_deep_nesting
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
 from partita.duckdb_adapter.bound_query import BoundQuery

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 import duckdb
 from msgspec.structs import asdict, replace
 
-from partita.binding.front_end import SourceResolver
+from partita.binding.source_tables import SourceResolver
 from partita.duckdb_adapter.copy_options import check_text_options
 from partita.duckdb_adapter.script import Script
 from partita.files.posix.real_paths import resolve_real_path
