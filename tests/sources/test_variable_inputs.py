@@ -84,7 +84,7 @@ def test_file_that_arrives_after_the_listing_is_not_read(monkeypatch):
         return ignore_float_bounds(connection)
 
     pq.write_table(pa.table({"id": [1]}), "1.parquet")
-    monkeypatch.setattr("partita.binding.front_end.ignore_float_bounds", add_file)
+    monkeypatch.setattr("partita.binding.source_tables.ignore_float_bounds", add_file)
     query = "SELECT id, getvariable('high') AS high FROM '*.parquet'"
     assert run_query(query, "SET VARIABLE high = (SELECT max(id) FROM '*.parquet');") == [(1, 1)]
 

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 
-from partita.binding import front_end
+from partita.binding import source_tables
 from partita.client.request import JobRequest
 from partita.model.errors import PermanentTaskError, PlanningError, StorageUnavailableError
 from partita.model.settings import JobSettings
@@ -155,11 +155,11 @@ def call_after(monkeypatch, method_name, change_input):
 
     def call_and_change(*arguments):
         method(*arguments)
-        monkeypatch.setattr(front_end._SourceTables, method_name, method)
+        monkeypatch.setattr(source_tables.SourceTables, method_name, method)
         change_input()
 
-    method = getattr(front_end._SourceTables, method_name)
-    monkeypatch.setattr(front_end._SourceTables, method_name, call_and_change)
+    method = getattr(source_tables.SourceTables, method_name)
+    monkeypatch.setattr(source_tables.SourceTables, method_name, call_and_change)
 
 
 def test_split_between_glob_and_the_reader_loses_no_rows(cluster, monkeypatch):
