@@ -5,9 +5,10 @@ from collections.abc import Mapping, Sequence
 
 from partita.formats.file_format import FILE_NUMBER, ROW_NUMBER
 from partita.formats.registry import get_format
-from partita.ir.quoting import quote_identifier
+from partita.ir.quoting import quote_identifier, quote_string, quote_string_list
+from partita.model.errors import PermanentTaskError
 from partita.model.plan import POSITION_COLUMN, ROW_GROUP_ID_COLUMN, Source
-from partita.model.task import FileSplit
+from partita.model.task import FileSnapshot, FileSplit
 
 ROW_INDEX_BITS = 32
 _ROW_NUMBER_BITS = 40
@@ -32,6 +33,19 @@ def build_scan_sql(
         return f"SELECT {nulls} WHERE false"
     groups = _group_splits(source, splits, numbers_rows=POSITION_COLUMN in column_names or ROW_NUMBER in column_names)
     return _build_union([_build_group_sql(source, column_names, group, version_ids) for group in groups])
+
+
+def check_row_counts(file: FileSnapshot) -> None:
+    """Raises PermanentTaskError if two rows would have one position. A text file is checked while it is read."""
+    if file.row_groups.row_count >> ROW_INDEX_BITS and max(file.row_group_row_counts) >> ROW_INDEX_BITS:
+        raise PermanentTaskError(f"a row group of {file.path}{describe_row_limit()}")
+    if file.row_groups.row_count >> _ROW_NUMBER_BITS:
+        raise PermanentTaskError(f"{file.path}{describe_row_limit(_ROW_NUMBER_BITS)}")
+
+
+def describe_row_limit(bit_count: int = ROW_INDEX_BITS) -> str:
+    """Returns the text that follows a file's path in an error message."""
+    return f" has {1 << bit_count:,} or more rows: divide it"
 
 
 def list_partial_file_boundaries(splits: Sequence[FileSplit]) -> list[int]:
@@ -59,7 +73,7 @@ def _build_group_sql(
     numbers_rows = POSITION_COLUMN in column_names or ROW_NUMBER in column_names or not is_whole_file(first)
     rows_sql = get_format(source.format).format_scan(source, group, numbers_rows=numbers_rows)
     if POSITION_COLUMN in column_names:
-        rows_sql = _add_positions(rows_sql, group)
+        rows_sql = _add_text_positions(rows_sql, group) if source.is_text else _add_positions(rows_sql, group)
     if ROW_GROUP_ID_COLUMN in column_names:
         first_key = _format_lookup([split.first_routing_key for split in group], FILE_NUMBER, "UBIGINT")
         version_id = _format_lookup([version_ids[split.first_routing_key] for split in group], FILE_NUMBER, "UBIGINT")
@@ -76,12 +90,20 @@ def _build_group_sql(
     return sql
 
 
+def _add_text_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
+    """A text file is one row group of unknown length."""
+    start = _format_lookup([split.first_routing_key << ROW_INDEX_BITS for split in group], FILE_NUMBER)
+    path = f"{quote_string_list(split.file.path for split in group)}[{FILE_NUMBER}]"
+    error = f"system.main.error({path} || {quote_string(describe_row_limit())})"
+    position = f"CASE WHEN {ROW_NUMBER} < {(1 << ROW_INDEX_BITS) - 1} THEN {start} + {ROW_NUMBER} ELSE {error} END"
+    return f"(SELECT *, CAST({position} AS UBIGINT) AS {POSITION_COLUMN} FROM {rows_sql})"
+
+
 def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
     """Finds each row's group by a division if the groups of every file are equally long, else by a binary search."""
     layouts = [split.file.row_group_row_counts for split in group]
     if all(set(counts[:-1]) <= {max(counts)} for counts in layouts):
-        # A text file is one row group of unknown length, which its snapshot records as 0.
-        length = _format_lookup([max(counts) or 1 << ROW_INDEX_BITS for counts in layouts], FILE_NUMBER)
+        length = _format_lookup([max(counts) or 1 for counts in layouts], FILE_NUMBER)
         start = _format_lookup([split.first_routing_key << ROW_INDEX_BITS for split in group], FILE_NUMBER)
         position = f"{start} + {ROW_NUMBER} + {ROW_NUMBER} // {length} * ({1 << ROW_INDEX_BITS} - {length})"
     else:

@@ -6,13 +6,16 @@ from partita.ir.operators import (
     Aggregate,
     Constant,
     DomainScan,
+    Fetch,
+    Filter,
     Join,
     Operator,
     Project,
     SharedScan,
+    Shuffle,
+    Tee,
     TopK,
-    Unary,
-    Unnest,
+    Window,
 )
 
 
@@ -48,7 +51,7 @@ def is_unique(operator: Operator, attributes: set[Attribute], context: PlanConte
         case Join() if operator.kind != "full":
             is_right_unique = is_lookup_join(operator, context) or is_unique(operator.right, attributes, context)
             return is_right_unique and is_unique(operator.left, attributes, context)
-        case Unary() if not isinstance(operator, Unnest):
+        case Filter() | Window() | TopK() | Fetch() | Tee() | Shuffle():
             return is_unique(operator.child, attributes, context)
     return False
 

@@ -15,7 +15,7 @@ from partita.execution.read_errors import track_read
 from partita.execution.scan.snapshot import open_version, translate_input_errors
 from partita.files.interface import FileReader
 from partita.files.streams import RawStream
-from partita.formats.scan_sql import ROW_INDEX_BITS
+from partita.formats.scan_sql import ROW_INDEX_BITS, describe_row_limit
 from partita.model.errors import PermanentTaskError
 from partita.model.plan import POSITION_COLUMN, ROW_GROUP_ID_COLUMN, Column, Source
 from partita.model.task import FileSplit
@@ -55,7 +55,7 @@ class GeneratedRows:
             for batch in self._read_file(split, position):
                 positions = np.arange(position, position := position + len(batch), dtype=np.uint64)
                 if position >> ROW_INDEX_BITS > split.first_routing_key:
-                    raise PermanentTaskError(f"{split.file.path} has {2**ROW_INDEX_BITS:,} or more rows: divide it")
+                    raise PermanentTaskError(split.file.path + describe_row_limit())
                 row_group_ids = np.full(len(batch), split.file.version_id, np.uint64)
                 row_count += len(batch)
                 yield pa.record_batch([*batch.columns, positions, row_group_ids], names)

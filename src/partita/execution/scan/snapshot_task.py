@@ -24,6 +24,7 @@ from partita.files.parallel import run_parallel
 from partita.formats.hive import StoredKeyError
 from partita.formats.parquet.calendar import list_legacy_types
 from partita.formats.parquet.durations import list_duration_fields, select_used_durations
+from partita.formats.scan_sql import check_row_counts
 from partita.model import thresholds
 from partita.model.duration_units import DurationField, deduplicate_durations
 from partita.model.errors import BadFileError, InputFileError, StorageUnavailableError
@@ -73,6 +74,8 @@ class _SnapshotBuilder:
             self._defects.clear()  # A file that is missing or has no footer yet stores no value to compare.
         self._check_contents([entry for path, entry in entries.items() if path not in checked_paths])
         snapshots = tuple(self._describe_file(file, entries.get(file.path)) for file in self._task.files)
+        for snapshot in snapshots:
+            check_row_counts(snapshot)
         _confirm_defects(self._task, self._defects, self._plan, self._context)
         if defects := {path: text for path, text in sorted(self._defects.items()) if path not in self._task.defects}:
             raise BadFileError(defects)
@@ -255,7 +258,8 @@ def _describe_table_file(file: InputFile) -> FileSnapshot:
     entry = file.table_file
     assert entry is not None
     row_groups = RowGroups.pack([entry.row_count], [entry.size_bytes])
-    return FileSnapshot(file.path, entry.size_bytes, "", "", row_groups, table_file=entry)
+    check_row_counts(snapshot := FileSnapshot(file.path, entry.size_bytes, "", "", row_groups, table_file=entry))
+    return snapshot
 
 
 def _sum_compressed_bytes(row_group: pq.RowGroupMetaData) -> int:

@@ -6,16 +6,23 @@ from dataclasses import dataclass
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression
 from partita.ir.operators import (
+    Aggregate,
     Constant,
     Difference,
+    Fetch,
+    Filter,
     Join,
     Operator,
+    Output,
     Project,
     Scan,
     SharedScan,
     Shuffle,
-    Unary,
+    Tee,
+    TopK,
     UnionAll,
+    Unnest,
+    Window,
 )
 from partita.ir.recursion import Iteration, LocalRecursion, RecursiveScan, list_routing_keys
 
@@ -72,7 +79,7 @@ def derive_distribution(operator: Operator, context: PlanContext) -> Distributio
             return ARBITRARY
         case Join():
             return _derive_join_distribution(operator, context)
-    assert isinstance(operator, Unary)
+    assert isinstance(operator, Project | Filter | Unnest | Aggregate | Window | TopK | Fetch | Tee | Output)
     definitions = operator.definitions if isinstance(operator, Project) else {}
     return _rename_keys(
         derive_distribution(operator.child, context), {a: definitions.get(a, a) for a in operator.attributes}

@@ -47,7 +47,8 @@ def _reduce_side(
     large: Operator, small: Operator, keys: tuple[JoinKey, ...], context: PlanContext
 ) -> tuple[Operator, Operator] | None:
     """Returns both sides. In keys, left belongs to large."""
-    if not isinstance(large, Shuffle) or large.kind != "hash":
+    # Below a broadcast join, a retained exchange is routed by the keys of a later operator.
+    if not isinstance(large, Shuffle) or large.kind != "hash" or not {key.left for key in keys}.issuperset(large.keys):
         return None
     routing_keys = tuple(next(key.right for key in keys if key.left == attribute) for attribute in large.keys)
     is_large = (

@@ -16,9 +16,9 @@ def remove_empty_inputs(root: op.Operator, context: PlanContext) -> op.Operator:
 def _simplify_operator(operator: op.Operator, context: PlanContext) -> op.Operator:
     if _has_no_rows(operator, context):
         return op.build_empty(operator.attributes)
-    if not isinstance(operator, op.Join) or not any(map(_is_empty, operator.children)):
+    if not isinstance(operator, op.Join) or not any(map(is_empty, operator.children)):
         return operator
-    rows = operator.left if _is_empty(operator.right) else operator.right
+    rows = operator.left if is_empty(operator.right) else operator.right
     padding = {
         attribute: FALSE if attribute == operator.mark else build_cast(NULL, attribute.type)
         for attribute in operator.attributes
@@ -27,15 +27,14 @@ def _simplify_operator(operator: op.Operator, context: PlanContext) -> op.Operat
     return op.extend_operator(rows, padding)
 
 
-def _is_empty(operator: op.Operator) -> bool:
+def is_empty(operator: op.Operator) -> bool:
     return isinstance(operator, op.Constant) and operator.row_count == 0
 
 
 def _has_no_rows(operator: op.Operator, context: PlanContext) -> bool:
-    are_empty = list(map(_is_empty, operator.children))
+    """An Aggregate without keys, and the step of a recursion with an empty anchor, return rows for an empty input."""
+    are_empty = list(map(is_empty, operator.children))
     match operator:
-        case op.Leaf() | op.Output() | op.Aggregate(keys=()):
-            return False
         case op.TopK(count=0):
             return True
         case op.Filter() if _has_false_constant(operator, context):
@@ -44,7 +43,13 @@ def _has_no_rows(operator: op.Operator, context: PlanContext) -> bool:
             return any(are_empty)
         case op.Join(kind="full") | op.UnionAll():
             return all(are_empty)
-    return are_empty[0]
+        case (
+            op.Join(kind="left" | "anti" | "mark") | op.Filter() | op.Project() | op.Unnest() | op.Window() | op.TopK()
+        ):
+            return are_empty[0]
+        case op.Aggregate() if operator.keys:
+            return are_empty[0]
+    return False
 
 
 def _has_false_constant(operator: op.Filter, context: PlanContext) -> bool:

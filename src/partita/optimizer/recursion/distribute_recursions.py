@@ -34,6 +34,7 @@ from partita.ir.statements import label_operators
 from partita.ir.types import INTEGER, ListType
 from partita.model.errors import UnsupportedQueryError
 from partita.optimizer.estimates import estimate_row_count, is_provably_small
+from partita.optimizer.logical.remove_empty_inputs import is_empty, remove_empty_inputs
 from partita.optimizer.pruning import prune_plan
 
 _MERGEABLE_NAMES = ("last", "min", "max", "sum", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor")
@@ -91,6 +92,12 @@ class _Rewriter:
 
     def rewrite(self) -> op.Operator:
         cte, (anchor, step) = self.cte, self.cte.branches
+        # In this form alone, DuckDB does not run the step after an empty anchor.
+        if cte.key_indexes and cte.is_distinct and not self._propagates_empty_input(step):
+            previous_rows = RecursiveScan(
+                tuple(map(self.context.copy_attribute, cte.outputs)), cte.recursion_id, False, self.row_count
+            )
+            step = op.Join(step, previous_rows, "semi")
         for scan in [node for node in walk_plan(step, self.context) if isinstance(node, RecursiveScan)]:
             if scan.recursion_id == cte.recursion_id:
                 rows = self._scan_exchange(scan.is_cumulative)
@@ -104,6 +111,16 @@ class _Rewriter:
             operators, origins, outputs, cte.recursion_id, cte.name, self.row_count, self._key_indexes
         )
         return _rename_columns(self._read_state((iteration, outputs)), cte.outputs)
+
+    def _reads_cte(self, operator: op.Operator) -> bool:
+        return isinstance(operator, RecursiveScan) and operator.recursion_id == self.cte.recursion_id
+
+    def _propagates_empty_input(self, step: op.Operator) -> bool:
+        """Whether step provably returns no rows while the CTE has none."""
+        step = op.transform_bottom_up(
+            step, lambda node: op.build_empty(node.attributes) if self._reads_cte(node) else node
+        )
+        return is_empty(remove_empty_inputs(step, self.context))
 
     def _create_columns(self) -> tuple[Attribute, ...]:
         """Returns new attributes for the columns of the exchange."""

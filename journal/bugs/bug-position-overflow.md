@@ -1,0 +1,17 @@
+# Rows beyond number 2^32 of a file took the positions of the next file
+
+**Found by** a tester of limits (a model).
+
+**Symptom.** With a CSV file of more than 2^32 rows, `first()` returned a row of the next file, and two rows had one `uuid()`.
+
+**Cause.** A position has 32 bits for the row's index in its row group, and a CSV or JSON file is one row group. Only Python
+readers checked that bound. A Parquet row group or a Delta table's file of that length had the same fault, as had a Parquet file of
+2^40 rows with unequal row groups. The row ids of a script's tables are made of positions.
+
+**Fix.** The scan of a text file raises an error that names the file when it builds such a position. The snapshot checks the
+counts of Parquet and Delta files. The number that tells equal rows of a Delta table apart is shifted by DuckDB, which raises an
+error on overflow.
+
+**Cost.** One comparison for each row of a text file whose positions the query needs. Not timed.
+
+**Test.** `tests/execution/test_position_limits.py`, with the limits scaled down.
