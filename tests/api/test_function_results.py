@@ -519,3 +519,17 @@ def test_scalar_function_returns_a_datetime_for_each_timestamp_type(session, ret
     session.create_function("get_times", lambda _: {"times": [value]}, ["BIGINT"], f"STRUCT(times {return_type}[])")
     rows = session.sql("SELECT get_time(range)::VARCHAR AS a, get_times(range).times[1]::VARCHAR AS b FROM range(1)")
     assert rows.to_arrow().to_pylist() == [dict.fromkeys("ab", "2026-01-02 03:04:05")]
+
+
+def test_wrong_type_in_several_batches_fails_the_job(session):
+    options = {"kind": "arrow", "batch_size": 2}
+    session.create_function("predict", lambda ids: [[0.5]] * len(ids), ["BIGINT"], "DOUBLE", **options)
+    with pytest.raises(partita.JobFailedError, match=r"\[0.5\] is not a value of type DOUBLE"):
+        session.sql("SELECT predict(range) FROM range(9)").to_arrow()
+
+
+@pytest.mark.parametrize(("value", "return_type"), [(np.array([0.5]), "DOUBLE"), (NOON, "TIMESTAMPTZ"), ("x", "DATE")])
+def test_try_does_not_hide_an_invalid_result(session, value, return_type):
+    session.create_function("compute", lambda _: value, ["BIGINT"], return_type)
+    with pytest.raises(partita.JobFailedError, match="its result is invalid"):
+        session.sql("SELECT TRY(compute(range)) FROM range(3)").to_arrow()

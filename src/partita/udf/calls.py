@@ -239,9 +239,10 @@ class FunctionCaller:
             rows, started_at = slice(rows.stop, rows.stop + sizer.row_count), time.monotonic()
             parts += self._call_on_slices(positions[rows], [array[rows] for array in arrays])
             sizer.record_call(len(positions[rows]), time.monotonic() - started_at)
-        if len(parts) == 1:
-            return parts[0]
-        return pa.concat_tables([pa.table({"value": part}) for part in parts], promote_options="permissive")[0]
+        # Each part has the declared type, except None, which stands for a failed row.
+        data_type = next((part.type for part in parts if part is not None), pa.null())
+        parts = [pa.nulls(1, data_type) if part is None else part for part in parts]
+        return parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
 
     def _call_on_slices(self, positions: Any, arrays: Sequence[Any]) -> list[Any]:
         bounds = int(positions.min()), int(positions.max())
@@ -255,7 +256,7 @@ class FunctionCaller:
             cause = error
         if len(positions) == 1:
             self._handle_failed_row(cause, bounds[0], [array[0].as_py() for array in arrays])
-            return [[None]]
+            return [None]
         parts = []
         if can_depend_on_row(cause):
             for half in (slice(len(positions) // 2), slice(len(positions) // 2, None)):

@@ -12,8 +12,7 @@ import pyarrow as pa
 from partita.model.errors import BadFileError
 from partita.model.functions import PythonFunction
 from partita.udf.calls import FunctionCaller, ResultTypeError, can_depend_on_row, check_result, is_adapter_frame
-from partita.udf.registration import convert_table, load_function
-from partita.udf.results import ResultChecker
+from partita.udf.registration import build_column_converters, convert_table, load_function
 
 _MAX_BATCH_ROW_COUNT = 2048
 _MAX_MESSAGE_LENGTH = 300
@@ -26,7 +25,7 @@ class FileGenerator:
     def __init__(self, function: PythonFunction, job_directory: Path | None = None) -> None:
         (self._generator, self.schema), file_paths = load_function(function, job_directory)
         self._names = dict.fromkeys(self.schema.names).keys()
-        self._checker = ResultChecker(duckdb.sqltype(function.return_type))
+        self._converters = build_column_converters(duckdb.sqltype(function.return_type))
         self._caller = FunctionCaller(function, lambda step, *arguments: step(*arguments), file_paths)
 
     def read_batches(self, file: BinaryIO, first_position: int, batch_bytes: int) -> Iterator[pa.RecordBatch]:
@@ -77,7 +76,7 @@ class FileGenerator:
     def _convert_table(self, value: Any) -> pa.Table:
         if not isinstance(value, dict):
             value.validate(full=True)  # DuckDB assumes valid UTF-8.
-        return convert_table(value, self.schema, self._checker)
+        return convert_table(value, self.schema, self._converters)
 
 
 def _estimate_size(value: Any) -> int:

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 import duckdb
 from duckdb.func import FunctionNullHandling, PythonUDFType
 
+from partita.duckdb_adapter.type_members import get_children
 from partita.model.call_record import NO_POSITION
 from partita.model.errors import PermanentTaskError
 from partita.model.functions import POSITIONED_PREFIX, RETRIED_PREFIX, SINGLE_ROW_SUFFIX, PythonFunction
@@ -23,7 +24,7 @@ from partita.udf.arguments import (
 from partita.udf.calls import FunctionCaller, ResultTypeError, check_result, register_files
 
 if TYPE_CHECKING:
-    from partita.udf.results import ResultChecker
+    from partita.udf.results import ResultConverter
 
 
 def register_functions(
@@ -94,22 +95,22 @@ def _load_callables(
     function: PythonFunction, job_directory: Path | None, connection: duckdb.DuckDBPyConnection | None = None
 ) -> dict[str, "partial[Any]"]:
     """Returns the callables that DuckDB needs, by SQL name."""
-    from partita.udf.results import ResultChecker
+    from partita.udf.results import build_converter
 
     code, file_paths = load_function(function, job_directory)
-    checker = ResultChecker(duckdb.sqltype(function.return_type, connection=connection))
+    return_type = duckdb.sqltype(function.return_type, connection=connection)
     callables: dict[str, partial[Any]] = {}
     for name in _list_variants(function):
         has_positions, is_retry = name.startswith(POSITIONED_PREFIX), name.startswith(RETRIED_PREFIX)
         if function.kind == "scalar":
-            caller = FunctionCaller(function, code, file_paths, checker.convert_value, is_retry)
+            caller = FunctionCaller(function, code, file_paths, build_converter(return_type).convert_value, is_retry)
             callables[name] = partial(caller.call_with_values, *([] if has_positions else [NO_POSITION]))
             continue
         if function.kind == "arrow":
-            implementation = _adapt_arrow_function(code, function, checker)
+            implementation = _adapt_arrow_function(code, function, build_converter(return_type))
         else:
             implementation = _adapt_batch_function(
-                code[0], code[1], checker, is_single_row=name.endswith(SINGLE_ROW_SUFFIX)
+                code[0], code[1], build_column_converters(return_type), is_single_row=name.endswith(SINGLE_ROW_SUFFIX)
             )
         callables[name] = partial(
             _call_with_arrays, FunctionCaller(function, implementation, file_paths, None, is_retry), has_positions
@@ -157,22 +158,17 @@ def _unpickle_code(_name: str, code: bytes) -> Any:
 
 
 def _adapt_arrow_function(
-    code: Callable[..., Any], function: PythonFunction, checker: "ResultChecker"
+    code: Callable[..., Any], function: PythonFunction, converter: "ResultConverter"
 ) -> Callable[..., Any]:
     import pyarrow as pa
 
     def call_with_arrays(*arrays: Any) -> Any:
         result = code(*arrays)
-        try:
-            if not isinstance(result, pa.Table):
-                result = pa.table({"value": checker.build_column(result, formats_times=True)})
-            (values,) = result.columns
-        except (TypeError, ValueError, OverflowError) as error:
-            raise ResultTypeError(f"it is not an array of {function.return_type}: {error}") from error
+        if isinstance(result, pa.Table) and result.num_columns == 1:
+            result = result[0]
+        values = check_result(converter.convert_column, result)
         if len(values) != len(arrays[0]):
             raise ResultTypeError(f"function {function.name} returned {len(values)} values for {len(arrays[0])} rows")
-        check_result(checker.check_array, values)
-        values = check_result(checker.remove_time_zones, values)
         # DuckDB casts strings to every other return type.
         return values.cast(pa.json_()) if function.return_type.upper() == "JSON" else values
 
@@ -180,7 +176,7 @@ def _adapt_arrow_function(
 
 
 def _adapt_batch_function(
-    function: Callable[..., Any], schema: Any, checker: "ResultChecker", *, is_single_row: bool
+    function: Callable[..., Any], schema: Any, converters: Sequence["ResultConverter"], *, is_single_row: bool
 ) -> Callable[..., Any]:
     """The first row of each batch gets a list of all output rows, and the others an empty list, for UNNEST."""
     import pyarrow as pa
@@ -188,7 +184,7 @@ def _adapt_batch_function(
     def call_with_rows(rows: Any) -> Any:
         batch = pa.RecordBatch.from_struct_array(rows)
         batches = [batch.slice(index, 1) for index in range(len(batch))] if is_single_row else [batch]
-        outputs = [convert_table(function(item), schema or item.schema, checker) for item in batches]
+        outputs = [convert_table(function(item), schema or item.schema, converters) for item in batches]
         offsets = accumulate([0, *map(len, outputs), *[0] * (len(batch) - len(outputs))])
         output = pa.concat_tables(outputs)
         output_rows = pa.StructArray.from_arrays([column.combine_chunks() for column in output], output.schema.names)
@@ -197,21 +193,30 @@ def _adapt_batch_function(
     return call_with_rows
 
 
-def convert_table(result: Any, schema: Any, checker: "ResultChecker") -> Any:
+def build_column_converters(return_type: duckdb.sqltypes.DuckDBPyType) -> list["ResultConverter"]:
+    """return_type is that of a batch function or generator, a list of rows."""
+    from partita.udf.results import build_converter
+
+    return list(map(build_converter, get_children(get_children(return_type)["child"]).values()))
+
+
+def convert_table(result: Any, schema: Any, converters: Sequence["ResultConverter"]) -> Any:
     """Returns a Table with schema. result is a RecordBatch, a Table or columns by name."""
     import pyarrow as pa
 
-    if hasattr(result, "keys") and list(result.keys()) == schema.names:  # A dict or a pandas.DataFrame.
-        columns = checker.build_columns(result[name] for name in schema.names)
-        result = dict(zip(schema.names, columns, strict=True))
-    output = pa.table(result)
-    if output.schema.names != schema.names:
-        raise ValueError(f"the function returned columns {output.schema.names}, expected {schema.names}")
-    if output.schema == schema:
-        checker.check_interval_columns(output.columns)
-        return output
-    checker.check_columns(output.columns)
-    return pa.table(checker.remove_column_time_zones(output.columns), output.schema.names).cast(schema)
+    if hasattr(result, "keys"):  # A dict or a pandas.DataFrame.
+        names, columns = list(result.keys()), [result[name] for name in result.keys()]  # noqa: SIM118
+    else:
+        table = pa.table(result)
+        names, columns = table.schema.names, table.columns
+    if names != schema.names:
+        raise ValueError(f"the function returned columns {names}, expected {schema.names}")
+    arrays = [
+        check_result(partial(converter.convert_column, target=field.type), column)
+        for converter, field, column in zip(converters, schema, columns, strict=True)
+    ]
+    output = pa.table(arrays, names)
+    return output if output.schema == schema else check_result(output.cast, schema)
 
 
 def _convert_argument(chunked_array: Any) -> Any:
