@@ -131,6 +131,12 @@ def test_batches_stay_small_if_nested_values_suddenly_grow():
     assert sum(map(len, batches)) == 5200 and max(batch.nbytes for batch in batches) < 1_200_000
 
 
+def test_empty_compressed_file_is_bad(session, directory, tmp_path):
+    (directory / "2.gz").write_bytes(b"")
+    with pytest.raises(partita.JobFailedError, match=r"2\.gz is unusable: it is empty"):
+        session.read_files(directory / "*.gz", parse_lines, SCHEMA).write_parquet(tmp_path / "failed")
+
+
 def test_damaged_file_fails_the_job_or_is_skipped_whole(session, directory, tmp_path):
     (directory / "2.gz").write_bytes((directory / "2.gz").read_bytes()[:-20])
     rows = session.read_files(directory / "*.gz", parse_lines, SCHEMA)

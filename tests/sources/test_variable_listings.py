@@ -76,9 +76,11 @@ def submit_query(cluster, value, query, job_id=None):
         "SELECT list_sort(list(json || filename || day)) FROM read_json_objects('in/*/*.json', filename = true)",
         "SELECT list_sort(list(file_name || stats_max)) FROM parquet_metadata('in/*/*.parquet')",
         "SELECT list_sort(list(file_name)) FROM parquet_file_metadata('in')",
-        "SELECT count(*) FROM read_json_objects('in')",
         "SELECT list_sort(list(file_name)) FROM parquet_file_metadata(['./in/', 'in/day=0/a.parquet'])",
-        "SELECT list(filename || day) FROM read_json_objects('in/day=1')",
+        "SELECT list(filename || day) FROM read_json_objects('in/day=1/*.json')",
+        "SELECT count(*) FROM read_json_objects('absent/*.json', allow_empty = true)",
+        'SELECT list(file) FROM glob(["in/day=0/a.json", "in/" || \'day=1/*.json\'])',
+        "SELECT id FROM read_single_parquet_file('in/day=1/it''s \U0001f600[1].parquet') LIMIT 1",
         "SELECT list(file) FROM glob(['absent', 'in/day=0/a.json', 'in/*/'])",
         "SELECT list_sort(list(name)) FROM parquet_schema('in/*/*.parquet')",
         "SELECT count(*) FROM parquet_kv_metadata('in/*/*.parquet')",
@@ -101,11 +103,16 @@ def test_variable_equals_duckdbs(query):
 
 
 @pytest.mark.parametrize("function_name", ["glob", "read_blob", "parquet_file_metadata"])
-@pytest.mark.parametrize("entry", ["dangling link", "lost+found", "work file", "Delta table"])
-def test_matches_that_a_reader_refuses_are_accepted(monkeypatch, function_name, entry):
-    if entry == "dangling link":
-        os.symlink("absent", "in/day=0/link.parquet")
-    elif entry == "lost+found":
+def test_dangling_link_is_refused(function_name):
+    os.symlink("unmounted", "in/day=2")
+    with pytest.raises(PlanningError, match="in/day=2 is a symbolic link"):
+        evaluate_variable(f"SELECT count(*) FROM {function_name}('in/*/*.parquet')")
+
+
+@pytest.mark.parametrize("function_name", ["glob", "read_blob"])
+@pytest.mark.parametrize("entry", ["lost+found", "work file", "Delta table"])
+def test_matches_that_the_script_may_filter_are_accepted(monkeypatch, function_name, entry):
+    if entry == "lost+found":
         os.mkdir("in/lost+found")
         inject_listing_error(monkeypatch, "in/lost+found", errno.EACCES)
     elif entry == "work file":
@@ -215,7 +222,7 @@ def test_variable_matches_only_files_that_the_query_reads(cluster, monkeypatch, 
         "SELECT a FROM (SELECT COLUMNS(*) + (SELECT count(*) FROM glob('new/*/r*')) FROM (SELECT 0 AS a))",
     ],
 )
-def test_pattern_that_duckdb_expands_matches_only_files_that_the_query_reads(cluster, monkeypatch, value):
+def test_pattern_of_a_path_function_matches_only_files_that_the_query_reads(cluster, monkeypatch, value):
     def add_file(directory):
         os.makedirs(f"new/{directory}")
         write_ids(f"new/{directory}/rows.parquet", 1)
@@ -229,7 +236,6 @@ def test_pattern_that_duckdb_expands_matches_only_files_that_the_query_reads(clu
 
     synchronize = ResolvedInputs.synchronize
     add_file("a")
-    os.symlink("absent", "new/a/link")
     monkeypatch.setattr(ResolvedInputs, "synchronize", synchronize_between_writes)
     cluster.run_job(submit_query(cluster, value, "SELECT getvariable('v'), count(*) FROM 'new/*/rows.parquet'"))
     assert duckdb.sql("FROM 'clean/*.parquet'").fetchall() == [(2, 2)]
@@ -239,7 +245,7 @@ def test_directory_with_glob_characters_is_not_expanded(cluster):
     for directory in ("b[1]", "b1"):
         os.mkdir(directory)
         write_ids(f"{directory}/rows.parquet", 1)
-    with pytest.raises(PlanningError, match="No files found"):
+    with pytest.raises(PlanningError, match="no files match"):
         submit_query(cluster, "SELECT list(file_name) FROM parquet_file_metadata('b[1]')", "SELECT getvariable('v')")
 
 

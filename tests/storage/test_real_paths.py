@@ -8,12 +8,12 @@ import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
-from partita.client.output_reads import select_output_directories
 from partita.duckdb_adapter.script import parse_script
 from partita.files.posix.real_paths import resolve_real_path
 from partita.files.posix.revalidation import revalidate_entry
 from partita.model.errors import StorageUnavailableError
 from partita.sources.listing import expand_path
+from partita.sources.output_reads import select_output_directories
 from partita.sources.resolve import resolve_source
 
 

@@ -50,12 +50,15 @@ class SourceTables:
         self.warnings: list[str] = []
         self._path_function_files: list[InputFile] = []
 
-    def record_paths(self, call: ReaderCall) -> Sequence[str] | None:
+    def record_paths(self, call: ReaderCall) -> Sequence[str]:
         """call is one of PATH_FUNCTION_NAMES. Returns Source.expanded_paths."""
-        source, listing = self._resolve(self._binder.connection, str(call.function_name), call.paths, {})
-        self._path_function_files += listing if call.function_name != "glob" else ()
+        if not call.paths:
+            return ()
+        function_name = str(call.function_name)
+        source, listing = self._resolve(self._binder.connection, function_name, call.paths, dict(call.options))
+        self._path_function_files += (file for file in listing if file.planned_version and function_name != "glob")
         self.variable_files += listing
-        return source.expanded_paths
+        return source.expanded_paths or ()
 
     def create_table(self, call: ReaderCall) -> str:
         if call not in self._table_names:

@@ -12,7 +12,7 @@ from partita.client.request import JobRequest
 from partita.duckdb_adapter.script import Script
 from partita.files.posix.versions import parse_modified_ns
 from partita.model.errors import UsageError
-from partita.model.input_record import InputRecord
+from partita.model.input_record import InputRecord, omit_deletion_vector
 from partita.model.job import AppliedWrite
 from partita.model.paths import is_object_url
 from partita.model.plan import InputFile
@@ -91,7 +91,8 @@ def _find_unrecorded_paths(
 def _compare_without_record(write: AppliedWrite, files: Sequence[InputFile]) -> tuple[list[str], bool]:
     """Returns the paths that the write may not have read, and whether it certainly has not."""
     if digest := write.identity.input_set_digest:
-        is_unchanged = digest == compute_input_digest(files, write.identity.input_watermark_ns)
+        variants = files, map(omit_deletion_vector, files)
+        is_unchanged = any(digest == compute_input_digest(item, write.identity.input_watermark_ns) for item in variants)
         return [] if is_unchanged else sorted({file.path for file in files}), False
     # An earlier release recorded no input, but its job cannot have read a file that was written after the commit.
     committed_ns = (write.manifest.created_at if write.manifest else write.committed_by) * 1e9

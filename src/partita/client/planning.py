@@ -12,14 +12,12 @@ from msgspec.structs import replace
 
 from partita.binding.front_end import has_file_variable, list_reader_calls
 from partita.client.errors import JobIdRequiredError
-from partita.client.output_reads import select_output_directories, select_output_links
 from partita.client.permissions import check_permissions, get_credentials, read_output_umask
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
 from partita.duckdb_adapter.databases import borrow_database
-from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_reader_name
+from partita.duckdb_adapter.reader_options import infer_reader_name
 from partita.duckdb_adapter.script import Script
-from partita.files.posix.real_paths import resolve_real_path
 from partita.model.errors import PlanningError
 from partita.model.input_record import InputLocation, InputRecord, compute_set_digest, hash_input_file, pack_hashes
 from partita.model.job import JobSpec, OutputManifest, Preconditions
@@ -27,9 +25,9 @@ from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
 from partita.planner.planner import plan_job
 from partita.sources.defects import hash_directories
-from partita.sources.input_files import ANY_FORMAT
-from partita.sources.listing import make_absolute
+from partita.sources.listing import get_listing_format, make_absolute
 from partita.sources.output_patterns import may_match_output
+from partita.sources.output_reads import select_output_directories, select_output_files
 from partita.sources.resolve import resolve_source
 from partita.sources.resolved_inputs import ResolvedInputs, list_input_files
 from partita.sources.versions import compute_input_digest
@@ -77,12 +75,13 @@ def plan_request(
     if replaces_files:
         with open_mount(storage, script.output_path) as location:
             manifest = find_current_manifest(*location)
-    files = [file for source, listing in sources if source.table_path or replaces_files for file in listing]
+    files = [file for _, listing in sources for file in listing]
     table_paths = [item.source.table_path for item in sources if item.source.table_path]
     own_paths = _find_own_paths(files, table_paths, script.output_path, manifest)
     # The patterns count too, because an absent output matches none.
+    is_table = request.settings.table is not None
     reads_output = bool(own_paths) or (
-        replaces_files and any(may_match_output(item.source, script) for item in sources)
+        request.overwrite and any(may_match_output(item.source, script, is_table=is_table) for item in sources)
     )
     if reads_output and request.overwrite and request.job_id is None:
         raise JobIdRequiredError(f"the script reads {script.output_path}, which it replaces. Such an update in place")
@@ -117,8 +116,8 @@ def list_request_inputs(
     resolved_inputs = ResolvedInputs()
 
     def add_locations(function_name: str | None, paths: Sequence[str]) -> None:
-        if function_name in READER_FORMATS:
-            file_format = _TABLE_FORMAT if function_name == "delta_scan" else READER_FORMATS[function_name]
+        if function_name:
+            file_format = _TABLE_FORMAT if function_name == "delta_scan" else get_listing_format(function_name)
             locations.update((InputLocation(file_format, make_absolute(path)), None) for path in paths)
 
     def resolve_and_record(
@@ -186,10 +185,10 @@ def _plan_sources(
 def _find_own_paths(
     files: Sequence[InputFile], table_paths: Iterable[str], output_path: str, manifest: OutputManifest | None
 ) -> set[str]:
-    """Returns the directories of the output among those of files and table_paths, and the links to its files."""
+    """Returns the directories of the output among those of files and table_paths, and the paths of its files."""
     directories = {*(os.path.dirname(file.path) for file in files), *table_paths}
-    output_sizes = {file.size_bytes for file in manifest.files} if manifest else set()
-    return select_output_directories(directories, output_path) | select_output_links(files, output_path, output_sizes)
+    own_files = select_output_files(files, output_path, manifest) if manifest else set()
+    return select_output_directories(directories, output_path) | own_files
 
 
 def _omit_own_files(files: list[InputFile], own_paths: set[str]) -> list[InputFile]:
@@ -210,7 +209,7 @@ def _list_locations(item: _ResolvedSource) -> list[InputLocation]:
         return [] if source.has_explicit_version else [InputLocation(_TABLE_FORMAT, source.table_path)]
     if source.call is None or len(source.call.patterns) > _MAX_RECORDED_PATTERN_COUNT:
         return []
-    return [InputLocation(source.format if source.columns else ANY_FORMAT, path) for path in source.call.patterns]
+    return [InputLocation(get_listing_format(source.call.function_name), path) for path in source.call.patterns]
 
 
 def _list_location_files(locations: Iterable[InputLocation]) -> Iterator[InputFile]:
@@ -225,10 +224,9 @@ def _list_location_files(locations: Iterable[InputLocation]) -> Iterator[InputFi
         yield from list_input_files(file_format, patterns, allows_empty_pattern=True).files
 
 
-@translate_storage_errors()
 def _check_read_versions(sources: Sequence[Source], sink: TableSink) -> None:
     for source in sources:
-        is_output = resolve_real_path(source.table_path) == resolve_real_path(sink.path)
+        is_output = bool(select_output_directories([source.table_path], sink.path))
         if is_output and source.table_version != sink.table.version - 1:
             raise PlanningError(f"the table {sink.path} changed during planning. Repeat the command.")
 

@@ -3,11 +3,12 @@
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import PurePosixPath
+from typing import Any
 
 from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.bound_expressions import ExpressionReader
+from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES
 from partita.duckdb_adapter.types import Json
 from partita.ir.quoting import quote_string
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -15,6 +16,11 @@ from partita.model.identifiers import fold_case
 
 _CONSTRUCTORS = frozenset({"list_value", "map", "row", "struct_pack"})
 """An option that calls only these stays as written. It may be a bare word, which a reader takes for a string."""
+_VALUE_FUNCTION_NAMES = frozenset(
+    {"current_catalog", "current_date", "current_role", "current_schema", "current_time", "current_timestamp"}
+    | {"current_user", "localtime", "localtimestamp", "session_user", "user"}
+)
+"""DuckDB parses these as columns, and calls them without parentheses."""
 
 
 @dataclass(frozen=True)
@@ -31,9 +37,7 @@ def evaluate_reader_call(function: Json, binder: Binder, parameter_names: Collec
     name = fold_case(function["function_name"])
     positional, options = [], []
     for argument in function["arguments"]:
-        option_name, expression = fold_case(argument["name"]), argument["expression"]
-        if not option_name and expression["type"] == "COMPARE_EQUAL" and expression["left"]["class"] == "COLUMN_REF":
-            option_name, expression = fold_case(expression["left"]["column_names"][-1]), expression["right"]
+        option_name, expression = split_argument(argument)
         if option_name:
             description = f"The option {option_name} of {name}"
             options.append((option_name, _format_option(description, expression, binder, parameter_names)))
@@ -45,10 +49,24 @@ def evaluate_reader_call(function: Json, binder: Binder, parameter_names: Collec
     return ReaderCall(name, _evaluate_paths(name, positional[0], binder), tuple(options))
 
 
-def is_unreadable_directory(error: PlanningError) -> bool:
-    """Whether a listing raised error for a directory that may hold input files, and that DuckDB would skip."""
-    cause = error.__cause__
-    return isinstance(cause, PermissionError) and "lost+found" not in PurePosixPath(str(cause.filename)).parts
+def split_argument(argument: Json) -> tuple[str, Json]:
+    """Returns the lower-case name of a table function's argument, or "" for a positional one, and its value."""
+    name, expression = fold_case(argument["name"]), argument["expression"]
+    if not name and expression["type"] == "COMPARE_EQUAL" and expression["left"]["class"] == "COLUMN_REF":
+        return fold_case(expression["left"]["column_names"][-1]), expression["right"]
+    return name, expression
+
+
+def quote_identifiers(node: Any, binder: Binder) -> Any:
+    """Replaces the identifiers in a table function's argument by strings, as DuckDB does."""
+    if isinstance(node, list):
+        return [quote_identifiers(item, binder) for item in node]
+    if not isinstance(node, dict) or node.get("class") in ("LAMBDA", "SUBQUERY"):
+        return node
+    if node.get("class") != "COLUMN_REF" or fold_case(node["column_names"][-1]) in _VALUE_FUNCTION_NAMES:
+        return {key: quote_identifiers(value, binder) for key, value in node.items()}
+    query = binder.parse_query(f"SELECT {quote_string('.'.join(node['column_names']))}")
+    return {**query["node"]["select_list"][0], "alias": node["alias"]}
 
 
 def _check_parameters(description: str, expression: Json, parameter_names: Collection[str]) -> None:
@@ -60,7 +78,8 @@ def _check_parameters(description: str, expression: Json, parameter_names: Colle
 
 def _format_option(description: str, expression: Json, binder: Binder, parameter_names: Collection[str]) -> str:
     _check_parameters(description, expression, parameter_names)
-    sql = binder.print_expression({**_quote_bare_items(expression, binder), "alias": ""})
+    value = expression if expression["class"] == "COLUMN_REF" else quote_identifiers(expression, binder)
+    sql = binder.print_expression({**value, "alias": ""})
     if {fold_case(call["function_name"]) for call in find_expressions(expression, "FUNCTION")} <= _CONSTRUCTORS:
         return sql
     with suppress(PlanningError):
@@ -70,31 +89,16 @@ def _format_option(description: str, expression: Json, binder: Binder, parameter
     raise _refuse_argument(f"{description}, {sql},")
 
 
-def _quote_bare_items(expression: Json, binder: Binder) -> Json:
-    """Replaces the bare words in a list or struct, as in {id: BIGINT}, by strings."""
-    if fold_case(expression.get("function_name", "")) not in _CONSTRUCTORS:
-        return expression
-
-    def quote_item(item: Json) -> Json:
-        if item["class"] != "COLUMN_REF":
-            return _quote_bare_items(item, binder)
-        query = binder.parse_query(f"SELECT {quote_string('.'.join(item['column_names']))}")
-        return {**query["node"]["select_list"][0], "alias": item["alias"]}
-
-    arguments = [{**argument, "expression": quote_item(argument["expression"])} for argument in expression["arguments"]]
-    return {**expression, "arguments": arguments}
-
-
 def _evaluate_paths(function_name: str, expression: Json, binder: Binder) -> tuple[str, ...]:
     if expression["class"] == "CONSTANT" and expression["literal"]["kind"] == "STRING":
         return (expression["literal"]["text"],)
-    sql = binder.print_expression(expression)
+    sql = binder.print_expression(quote_identifiers(expression, binder))
     try:
         value = binder.evaluate_expression(sql)
     except PlanningError as error:
         raise _refuse_argument(f"The path {sql} of {function_name}") from error
     paths = value if isinstance(value, list) else [value]
-    if not paths or not all(isinstance(path, str) for path in paths):
+    if not (paths or function_name in PATH_FUNCTION_NAMES) or not all(isinstance(path, str) for path in paths):
         raise PlanningError(f"{function_name} needs a path or a non-empty list of paths, but got {sql}")
     return tuple(paths)
 

@@ -8,8 +8,8 @@ from typing import Any
 
 from partita.duckdb_adapter.binder import Binder, find_expressions
 from partita.duckdb_adapter.query_edits import QueryEdits
-from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call, is_unreadable_directory
-from partita.duckdb_adapter.reader_options import infer_reader_name
+from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call, quote_identifiers, split_argument
+from partita.duckdb_adapter.reader_options import SINGLE_FILE_FUNCTION_NAMES, infer_reader_name
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.tokens import (
     TABLE_KEYWORDS,
@@ -23,7 +23,7 @@ from partita.duckdb_adapter.tokens import (
 from partita.duckdb_adapter.types import Json
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, check_virtual_columns
 from partita.ir.quoting import quote_identifier, quote_string
-from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.model.errors import UnsupportedQueryError
 from partita.model.identifiers import fold_case
 
 SOURCE_TABLE_PREFIX = "__partita_source_"
@@ -39,9 +39,9 @@ class ReaderReplacer:
     """Lower-case names that are not paths, even if they contain a dot."""
     parameter_names: Collection[str] = ()
     """Of the macro that is being visited, in lower case."""
-    record_paths: Callable[[ReaderCall], Sequence[str] | None] | None = None
+    record_paths: Callable[[ReaderCall], Sequence[str]] | None = None
     path_function_names: Collection[str] = ()
-    """The calls of these functions are passed to record_paths, whose result replaces their paths unless it is None."""
+    """The calls of these functions are passed to record_paths, whose result replaces their paths."""
     query_function_names: Collection[str] = ()
     """A call of query or query_table that reads files becomes a subquery, if its name is among these."""
     is_in_definition: bool = False
@@ -110,8 +110,8 @@ class ReaderReplacer:
             self._calls.append((function, call, self.is_in_definition))
             return self._build_reference(node, edits, call, function["function_name"])
         name = fold_case(node["function"]["function_name"]) if node.get("type") == "TABLE_FUNCTION" else ""
-        if name in self.path_function_names and (sql := self._format_listed_call(name, node)):
-            return self._replace_table(node, edits, sql, name)
+        if name in self.path_function_names:
+            return self._replace_table(node, edits, self._format_listed_call(name, node), name)
         if name in self.query_function_names and (sql := self._expand_query_call(name, node["function"], table_names)):
             return self._replace_table(node, edits, f"({sql})", name)
         if node.get("type") == "BASE_TABLE":
@@ -174,32 +174,24 @@ class ReaderReplacer:
         return self.binder.print_query(self.binder.parse_query(replaced)) if replaced != sql else ""
 
     def _evaluate_argument(self, expression: Json) -> Any:
-        """DuckDB takes an identifier for a string, also in a list."""
-        if expression["class"] == "COLUMN_REF":
-            return ".".join(expression["column_names"])
-        if expression.get("function_name") == "list_value":
-            return [self._evaluate_argument(item["expression"]) for item in expression["arguments"]]
-        return self.binder.evaluate_expression(self.binder.print_expression(expression))
+        return self.binder.evaluate_expression(self.binder.print_expression(quote_identifiers(expression, self.binder)))
 
     def _format_listed_call(self, name: str, node: Json) -> str:
-        """Returns "" if the call stays as written. DuckDB's listing is later, and skips a directory after an error."""
+        """Returns the call with the listed paths in place of its patterns."""
         assert self.record_paths is not None
         function = node["function"]
-        try:
-            call = evaluate_reader_call({**function, "arguments": function["arguments"][:1]}, self.binder)
-            paths = self.record_paths(call)
-        except PlanningError as error:
-            if is_unreadable_directory(error):
-                raise
-            return ""  # DuckDB accepts an empty list, and reports a pattern without matches.
-        if paths is None:
-            return ""
+        listing_arguments = function["arguments"][:1]
+        listing_arguments += (item for item in function["arguments"][1:] if split_argument(item)[0] == "allow_empty")
+        call = evaluate_reader_call({**function, "arguments": listing_arguments}, self.binder, self.parameter_names)
+        paths = self.record_paths(call)
         ordinality = " WITH ORDINALITY" * (node.get("with_ordinality") == "WITH_ORDINALITY")
         if name == "glob" and len(function["arguments"]) == 1:  # One string keeps the syntax tree small.
             text = quote_string(json.dumps(paths))
             return f"(FROM system.main.unnest({text}::JSON::VARCHAR[]){ordinality} AS paths(file))"
         text = quote_string(json.dumps([{"filename": path} for path in paths]))  # DuckDB expands no glob in a struct.
         arguments = [f"{text}::JSON::STRUCT(filename VARCHAR)[]" if paths else "[]::VARCHAR[]"]
+        if name in SINGLE_FILE_FUNCTION_NAMES:
+            arguments = [quote_string(paths[0])]
         for argument in function["arguments"][1:]:
             prefix = f"{quote_identifier(argument['name'])} := " if argument["name"] else ""
             arguments.append(prefix + self.binder.print_expression({**argument["expression"], "alias": ""}))

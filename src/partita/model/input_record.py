@@ -33,15 +33,29 @@ class InputRecord(Record, frozen=True):
 
     def select_unrecorded_files(self, files: Iterable[InputFile]) -> list[InputFile]:
         hashes = set(array("Q", self.file_hashes))
-        return [file for file in files if hash_input_file(file) not in hashes]
+        # A job that has read a file without a deletion vector has read all rows that any vector leaves.
+        return [
+            file
+            for file in files
+            if hash_input_file(file) not in hashes and hash_input_file(omit_deletion_vector(file)) not in hashes
+        ]
+
+
+def omit_deletion_vector(file: InputFile) -> InputFile:
+    if not (file.table_file and file.table_file.deletion_vector):
+        return file
+    return msgspec.structs.replace(file, table_file=msgspec.structs.replace(file.table_file, deletion_vector=None))
 
 
 def hash_input_file(file: InputFile) -> int:
     """Differs for a file that has replaced another under its name. Outputs store it, so it must not change.
 
     It covers the change time, which alone shows a rewrite that restores the size and the modification time.
-    A file of a table or of a Partita output is never replaced, so a copy of it is the same file.
+    A file of a table or of a Partita output is never replaced, so a copy of it is the same file. Another deletion
+    vector may have restored rows, so it makes another file.
     """
+    if file.table_file and (vector := file.table_file.deletion_vector):
+        return xxhash.xxh3_64_intdigest(_encode_key((file.path, vector.path_or_inline_dv, vector.offset)))
     version = file.planned_version or file.entry_id
     return xxhash.xxh3_64_intdigest(_encode_key((file.path, None if file.table_file or file.footer_hash else version)))
 

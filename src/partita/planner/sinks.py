@@ -10,7 +10,6 @@ from msgspec.structs import asdict, replace
 from partita.binding.source_tables import SourceResolver
 from partita.duckdb_adapter.copy_options import check_text_options
 from partita.duckdb_adapter.script import Script
-from partita.files.posix.real_paths import resolve_real_path
 from partita.ir.context import PlanContext
 from partita.ir.operators import Output, Scan, walk_operators
 from partita.ir.sharing import list_shared_ids
@@ -20,7 +19,7 @@ from partita.model.plan import Bucketing, DirectorySink, InputFile, ShardedSink,
 from partita.model.settings import JobSettings
 from partita.physical.builder import StageBuilder
 from partita.sources.output_patterns import may_match_output
-from partita.storage.interface import translate_storage_errors
+from partita.sources.output_reads import select_output_directories
 
 
 def check_output_settings(script: Script, settings: JobSettings) -> None:
@@ -52,15 +51,14 @@ def check_output_settings(script: Script, settings: JobSettings) -> None:
 def refuse_reading_members(script: Script, resolve: SourceResolver) -> SourceResolver:
     """In DuckDB, a COPY would read what an earlier one wrote. Here it would read the previous job's files."""
 
-    @translate_storage_errors()
     def check_paths(paths: Sequence[str]) -> None:
-        for directory in {os.path.dirname(os.path.expanduser(path)) for path in paths}:
-            if f"{resolve_real_path(directory)}/".startswith(f"{resolve_real_path(script.output_path)}/"):
-                raise UnsupportedQueryError(
-                    f"Reading {directory} in a script whose COPY statements write it",
-                    "no output exists before all are complete",
-                    "put the common query in a view, and select from that",
-                )
+        directories = {os.path.dirname(os.path.expanduser(path)) or "." for path in paths}
+        for directory in sorted(select_output_directories(directories, script.output_path)):
+            raise UnsupportedQueryError(
+                f"Reading {directory} in a script whose COPY statements write it",
+                "no output exists before all are complete",
+                "put the common query in a view, and select from that",
+            )
 
     def resolve_other_source(
         connection: duckdb.DuckDBPyConnection, function_name: str, patterns: Sequence[str], options: Mapping[str, str]

@@ -17,6 +17,7 @@ from partita.model.input_record import pack_hashes
 from partita.model.object_version import ObjectVersion
 from partita.model.paths import is_object_url
 from partita.model.plan import InputFile, Plan
+from partita.sources.replacement_check import find_absent_output
 from partita.sources.versions import is_listed_version, read_metadata
 from partita.storage.interface import translate_storage_errors
 
@@ -71,7 +72,7 @@ def _hash_directory(path: str, version: ObjectVersion) -> int:
 
 
 def _is_file_removed(path: str, listed_files: Sequence[InputFile], plan: Plan, job_directory: str) -> bool:
-    """Tells a removed file from one whose file system is not mounted, or is mounted in an earlier state.
+    """Tells a removed file from one that is being replaced, or whose file system is unmounted or in an earlier state.
 
     The directory that lacks the name must be the one that the client saw, and lead to another listed file on its own
     device. One descriptor serves all lookups, so a mount between them cannot mix two file systems.
@@ -95,7 +96,9 @@ def _is_file_removed(path: str, listed_files: Sequence[InputFile], plan: Plan, j
                 relative_path = PurePath(file.path).relative_to(directory)
                 status = os.stat(relative_path, dir_fd=descriptor)  # noqa: TID251
                 if status.st_dev == device and is_listed_version(file, plan.watermark_ns, build_version(status)):
-                    return confirm_absence(PurePath(path).relative_to(directory).parts[0], descriptor)
+                    name = PurePath(path).relative_to(directory).parts[0]
+                    # The second lookup shows an overwrite that has finished, and removed its marker, in between.
+                    return not find_absent_output(path) and confirm_absence(name, descriptor)
     return False
 
 

@@ -12,17 +12,14 @@ from msgspec.structs import replace
 from partita.duckdb_adapter.variables import PLACEHOLDER
 from partita.files.interface import ObjectMetadata
 from partita.model.errors import PlanningError
-from partita.model.paths import S3_PREFIX, is_object_url, join_path
+from partita.model.paths import S3_PREFIX, is_object_url, join_path, make_absolute_path
 from partita.model.plan import InputFile
 from partita.sources.directory_inputs import check_directory_files
-from partita.sources.listing import Expansion, expand_path
+from partita.sources.listing import ANY_FORMAT, Expansion, expand_path
 from partita.sources.manifests import CommittedFile, find_committed_files, select_committed_paths
 from partita.sources.matched_outputs import expand_matched_outputs
-from partita.sources.work_files import refuse_work_files
+from partita.sources.work_files import refuse_unpublished_files, refuse_work_files
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
-
-ANY_FORMAT = "any"
-"""Accepts files of every name, and no directory."""
 
 
 @dataclass(frozen=True)
@@ -34,9 +31,9 @@ class Listing:
     files: tuple[InputFile, ...]
     committed_files: list[CommittedFile | None]
     max_directory_entry_count: int
-    has_globs: bool
     schema_paths: list[str]
-    """expanded_paths, and the omitted files of empty partitioned outputs."""
+    """expanded_paths, the omitted files of empty partitioned outputs, and the directories that glob() returns."""
+    directories: list[str]
 
 
 @dataclass
@@ -57,6 +54,12 @@ class Matches:
     """What the listings have read of the files in the directories of the matches, by absolute path."""
     has_globs: bool = False
     has_only_globs: bool = True
+    directories: list[str] = field(default_factory=list)
+    """The directories among the result of glob(), as it spells them."""
+    name_order: list[str] = field(default_factory=list, compare=False)
+    """If there are directories, these and expanded_paths in the order of that result."""
+    unchecked_globs: list[Expansion] = field(default_factory=list, compare=False)
+    """Those of ANY_FORMAT. The script may filter their paths, so check_selected_files checks what a reader receives."""
 
     def omit_paths(self, paths: Collection[str]) -> "Matches":
         is_kept = [path not in paths for path in self.paths]
@@ -65,7 +68,13 @@ class Matches:
             expanded_paths=list(itertools.compress(self.expanded_paths, is_kept)),
             paths=list(itertools.compress(self.paths, is_kept)),
             entry_ids=array("Q", itertools.compress(self.entry_ids, is_kept)),
+            directories=[path for path in self.directories if make_absolute_path(path) not in paths],
         )
+
+    def list_names(self) -> list[str]:
+        """Returns the result of glob()."""
+        names = {*self.expanded_paths, *self.directories} if self.name_order else None
+        return self.expanded_paths if names is None else [name for name in self.name_order if name in names]
 
     def iterate_entries(self) -> Iterator[tuple[str, int]]:
         return zip(self.paths, self.entry_ids or itertools.repeat(0), strict=False)
@@ -80,7 +89,12 @@ def match_patterns(
     """
     matches, directory = Matches(max_entry_count=len(patterns)), os.path.join(os.getcwd(), "")
     expansions = [expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME) for pattern in patterns]
-    for expansion in expansions if file_format != ANY_FORMAT else ():
+    for expansion in expansions:
+        if file_format == ANY_FORMAT:
+            refuse_unpublished_files(expansion)
+            find_committed_files(expansion, file_format, read_paths=())
+            matches.unchecked_globs += [dataclasses.replace(expansion, listings={})] * bool(expansion.glob)
+            continue
         refuse_work_files(expansion)
         matches.committed_by_path |= find_committed_files(expansion, file_format)
         if expansion.directory is not None:
@@ -88,7 +102,7 @@ def match_patterns(
     outputs = expand_matched_outputs(expansions, output_path)
     for output in outputs.values():
         matches.committed_by_path |= output
-    path_groups = []
+    path_groups, has_directories = [], any(expansion.matched_directories for expansion in expansions)
     for pattern, expansion in zip(patterns, expansions, strict=True):
         if not expansion.paths and not allows_empty_pattern:
             raise build_no_match_error(pattern)
@@ -99,13 +113,18 @@ def match_patterns(
             ]
         path_groups.append(paths)
         matches.expanded_paths += paths
+        matches.directories += expansion.matched_directories
+        if has_directories:
+            matches.name_order += (
+                sorted([*paths, *expansion.matched_directories]) if expansion.matched_directories else paths
+            )
         for parent, listing in expansion.listings.items():
             for name, item in listing.metadata.items():
                 matches.metadata[(parent if parent.startswith("/") else directory + parent) + name] = item
-        matches.has_globs |= expansion.glob is not None
+        matches.has_globs |= expansion.glob is not None or not expansion.paths  # An absent file may yet arrive.
         matches.has_only_globs &= expansion.glob is not None
         matches.max_entry_count = max(matches.max_entry_count, expansion.max_entry_count)
-    _refuse_undecodable_names(matches.expanded_paths)
+    _refuse_undecodable_names([*matches.expanded_paths, *matches.directories])
     matches.paths = [path if path.startswith(("/", S3_PREFIX)) else directory + path for path in matches.expanded_paths]
     named_paths = [path for expansion in expansions if expansion.glob is None for path in expansion.paths]
     committed_paths = (*matches.committed_by_path, *select_committed_paths(named_paths))
@@ -117,6 +136,21 @@ def match_patterns(
             entry_ids = itertools.chain(0 if path in placeholders else entry_id for path, entry_id in pairs)
         matches.entry_ids = array("Q", entry_ids)
     return matches
+
+
+def check_selected_files(expansion: Expansion, file_format: str, paths: Collection[str]) -> None:
+    """Applies a reader's checks to the files of a glob() that it receives. paths are absolute and normalized."""
+    names_by_directory = {
+        directory: selected_names
+        for directory, names in expansion.names_by_directory.items()
+        if (selected_names := [name for name in names if make_absolute_path(directory + name) in paths])
+    }
+    if names_by_directory:
+        refuse_work_files(dataclasses.replace(expansion, names_by_directory=names_by_directory))
+        read_paths = [directory + name for directory, names in names_by_directory.items() for name in names]
+        find_committed_files(
+            expansion, file_format, [path for path in read_paths if not path.endswith(OUTPUT_MANIFEST_NAME)]
+        )
 
 
 def build_listing(matches: Matches, metadata: Mapping[str, ObjectMetadata]) -> Listing:
@@ -141,8 +175,8 @@ def build_listing(matches: Matches, metadata: Mapping[str, ObjectMetadata]) -> L
         tuple(files),
         committed_files,
         matches.max_entry_count,
-        matches.has_globs,
-        matches.expanded_paths,
+        matches.list_names(),
+        matches.directories,
     )
 
 

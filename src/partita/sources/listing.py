@@ -16,13 +16,15 @@ from partita.files.interface import DirectoryListing
 from partita.files.posix.file_systems import is_on_network_mount
 from partita.files.posix.metadata import revalidate_entries
 from partita.files.posix.real_paths import read_file_mode, resolve_real_path
-from partita.files.posix.revalidation import revalidate_entry
 from partita.files.s3.store import read_object_mode
 from partita.files.stores import select_store
 from partita.model.errors import PlanningError
 from partita.model.file_names import PARQUET_EXTENSION, TEXT_EXTENSIONS
 from partita.model.paths import S3_PREFIX, is_object_url, join_path, normalize_path
+from partita.sources import output_names
 from partita.sources.errors import ReplacedInputError, UnstableListingError, translate_os_error
+from partita.sources.output_names import RECURSIVE_COMPONENT, PathTemplate
+from partita.sources.replacement_check import AbsentOutput, find_absent_output, read_marker
 from partita.storage.delta import log
 from partita.storage.layout import (
     HIDDEN_SUFFIX,
@@ -42,8 +44,10 @@ _HIVE_FILE_NAME = re.compile(r"\d{6}_\d+(_copy_\d+)*")
 DATASET_METADATA_NAMES = frozenset({"dataset_dict.json", "dataset_info.json", "dataset_infos.json"})
 """Hugging Face's library writes these beside the data."""
 _LISTING_THREAD_COUNT = 32
-TYPICAL_OUTPUT_STEM = "part-00000-0123456789abcdef_train"
-_RECURSIVE_COMPONENT = "**"
+ANY_FORMAT = "any"
+"""That of glob(), read_text and the like. They accept files of every name, and take no directory for its files."""
+_RECOVERY_DIRECTORY = "lost+found/"
+"""It holds no input, and only root may list it."""
 _NameFilter = Callable[[Iterable[str]], list[str]]
 
 
@@ -69,6 +73,8 @@ class Expansion:
     """The files below directory that lack an extension of the format."""
     listings: Mapping[str, DirectoryListing] = field(default_factory=dict)
     """By directory."""
+    matched_directories: tuple[str, ...] = ()
+    """Those that glob() returns besides paths, without a final slash."""
 
     def iterate_entry_ids(self, paths: Iterable[str]) -> Iterator[int]:
         """Yields the entry id of each path. It is 0 for a symbolic link, and outside the directories of the matches."""
@@ -86,6 +92,21 @@ class _DirectoryEntries(DirectoryListing):
     replacement_markers: list[str] = field(default_factory=list)
 
 
+def get_listing_format(function_name: str) -> str:
+    """function_name is that of a reader, or one of PATH_FUNCTION_NAMES."""
+    if function_name in READER_FORMATS:
+        return READER_FORMATS[function_name]
+    if function_name.startswith("parquet_"):
+        return "parquet"
+    return "json" if "json_objects" in function_name else ANY_FORMAT
+
+
+def matches_directories(pattern: str, file_format: str) -> bool:
+    """DuckDB's glob() also returns directories, if the pattern ends in a slash or in a name without a wildcard."""
+    is_local_glob = bool(GLOB_CHARACTER.search(pattern)) and not is_object_url(pattern)
+    return file_format == ANY_FORMAT and is_local_glob and not GLOB_CHARACTER.search(os.path.basename(pattern))
+
+
 def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
     """Lists a file, a glob or a directory, which stands for all files below it with an extension of file_format."""
     pattern = _FILE_URL_PREFIX.sub("", pattern)
@@ -98,8 +119,16 @@ def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
                 return expansion
         try:
             mode = read_object_mode(pattern) if is_object_url(pattern) else os.stat(pattern).st_mode  # noqa: TID251
-        except FileNotFoundError:
+        except (FileNotFoundError, NotADirectoryError):
+            _refuse_replaced_path(pattern)
             _refuse_dangling_symlinks(filter(_is_link, [pattern]))
+            return Expansion([], {})
+        if stat.S_ISDIR(mode) and file_format == ANY_FORMAT:
+            if _read_mode(os.path.join(pattern, marker_name)):
+                raise PlanningError(
+                    f"{pattern} is an output directory, where DuckDB's COPY would have written one file: "
+                    f"pass {os.path.join(escape_glob(pattern), '**/part-*')} for its files"
+                )
             return Expansion([], {})
         if stat.S_ISDIR(mode):
             return _expand_directory(pattern, file_format, marker_name)
@@ -133,8 +162,8 @@ def match_glob(glob: str, path: str) -> bool:
 def align_glob(glob: str, path: str) -> list[str]:
     """Returns the components of the glob, with '**' replaced by one '*' for each level of path that it spans."""
     components = glob.split("/")
-    if _RECURSIVE_COMPONENT in components:
-        index = components.index(_RECURSIVE_COMPONENT)
+    if RECURSIVE_COMPONENT in components:
+        index = components.index(RECURSIVE_COMPONENT)
         minimum_depth = 1 if index == len(components) - 1 else 0
         components[index : index + 1] = ["*"] * max(minimum_depth, path.count("/") - len(components) + 2)
     return components
@@ -150,7 +179,7 @@ def _expand_directory(directory: str, file_format: str, marker_name: str) -> Exp
         names = (name for name in names if name not in DATASET_METADATA_NAMES and name != marker_name)
         return [name for name in names if infer_format(name) == file_format]
 
-    pattern = os.path.join(directory, _RECURSIVE_COMPONENT, f"*.{file_format}")
+    pattern = os.path.join(directory, RECURSIVE_COMPONENT, f"*.{file_format}")
     expansion = _expand_glob(pattern, marker_name, filter_names)
     if file_format == "parquet" and not expansion.paths:
         expansion = _expand_glob(pattern, marker_name, lambda names: list(filter(_HIVE_FILE_NAME.fullmatch, names)))
@@ -166,10 +195,10 @@ def _expand_glob(
     glob = normalize_path(pattern)
     root = match[0] if (match := _ROOT.match(glob)) else ""
     *directory_components, file_component = glob.removeprefix(root).split("/")
-    if [*directory_components, file_component].count(_RECURSIVE_COMPONENT) > 1:
+    if [*directory_components, file_component].count(RECURSIVE_COMPONENT) > 1:
         raise PlanningError(f"the glob {pattern} contains '**' more than once")
-    if file_component == _RECURSIVE_COMPONENT:
-        directory_components.append(_RECURSIVE_COMPONENT)
+    if file_component == RECURSIVE_COMPONENT:
+        directory_components.append(RECURSIVE_COMPONENT)
     with ThreadPoolExecutor(_LISTING_THREAD_COUNT) as pool:
         walker = _Walker(pool, file_component, filter_names or partial(fnmatch.filter, pat=file_component))
         directories = [root]
@@ -179,14 +208,20 @@ def _expand_glob(
             directories = walker.find_directories(directories, component)
         directories.sort(key=lambda directory: directory[:-1])
         walker.list_directories(directories)
-        output_names = walker.find_output_names(directories, marker_name, output_format) if output_format else {}
+        has_directories = matches_directories(pattern, output_format or "")
+        matched_directories = walker.select_matched_directories(directories) if has_directories else []
+        if has_directories and pattern.endswith("/"):
+            directories = []
+        outputs = walker.find_output_names(directories, marker_name, output_format) if output_format else {}
         names_by_directory = {
             directory: sorted(names)
             for directory in directories
-            if (names := walker.filter_file_names(directory) + output_names.get(directory, []))
+            if (names := walker.filter_file_names(directory) + outputs.get(directory, []))
         }
     for directory, entries in walker.entries.items():
-        _refuse_absent_outputs(glob, directory, entries)
+        for output in _iterate_absent_outputs(directory, entries):
+            if _may_match_absent_output(glob, output, has_directories):
+                raise ReplacedInputError(output.path, output.marker_path)
     path_groups = [[directory + name for name in names] for directory, names in names_by_directory.items()]
     if path_groups and len(path_groups[0]) == 1:
         # DuckDB lists directories until it has two files, and sorts all that it has by then.
@@ -198,7 +233,7 @@ def _expand_glob(
         directory for directory, entries in walker.entries.items() if log.LOG_DIRECTORY in entries.directory_names
     ]
     tables = tuple(filter(_is_partita_table, (*logged, *unlisted)))
-    output_directories = frozenset(directory + name for directory, names in output_names.items() for name in names)
+    output_directories = frozenset(directory + name for directory, names in outputs.items() for name in names)
     omitted_paths = tuple(
         directory + name
         for directory in (directories if filter_names else ())
@@ -214,24 +249,34 @@ def _expand_glob(
         tables,
         omitted_paths=omitted_paths,
         listings=walker.entries,
+        matched_directories=tuple(path for path in matched_directories if path not in output_directories),
     )
 
 
-def _refuse_absent_outputs(glob: str, directory: str, entries: _DirectoryEntries) -> None:
+def _iterate_absent_outputs(directory: str, entries: _DirectoryEntries) -> Iterator[AbsentOutput]:
     for marker in entries.replacement_markers:
-        if marker.endswith(tuple(map(format_marker_suffix, entries.directory_names))):
-            continue
-        outputs = _list_directory(directory + marker).directory_names
-        members = _list_directory(f"{directory}{marker}/{outputs[0]}") if outputs else DirectoryListing()
-        # Once the new output is published, the marker may be partly removed.
-        if not outputs or revalidate_entry(output_path := directory + outputs[0]):
-            raise UnstableListingError(f"an output beside {directory}{marker}", "was replaced")
-        if infer_format(output_path) and match_glob(glob, output_path):
-            raise ReplacedInputError(output_path, directory + marker)
-        for member_name in ("", *members.file_names, *members.directory_names):
-            stem = os.path.join(output_path, member_name, TYPICAL_OUTPUT_STEM)
-            if any(match_glob(glob, stem + extension) for extension in (PARQUET_EXTENSION, *TEXT_EXTENSIONS)):
-                raise ReplacedInputError(output_path, directory + marker)
+        if not marker.endswith(tuple(map(format_marker_suffix, entries.directory_names))):
+            yield read_marker(directory + marker)
+
+
+def _may_match_absent_output(glob: str, output: AbsentOutput, has_directories: bool) -> bool:
+    """The marker states neither the format of the output nor its partition keys."""
+    components, key = glob.split("/"), output_names.build_key_directory(None)
+    files = [output_names.MANIFEST_PATH]
+    for extension in (PARQUET_EXTENSION, *TEXT_EXTENSIONS):
+        files += output_names.iterate_data_files(extension)
+    root = output_names.build_literal_path(output.path.split("/"))
+    members = [output_names.build_literal_path([name]) for name in output.member_names]
+    directories = [root + member + (key,) * count for member in ((), *members) for count in range(len(components))]
+    paths: list[PathTemplate] = [directory + file for directory in directories for file in files]
+    paths += directories if has_directories else [root] * bool(infer_format(output.path))
+    return any(output_names.may_match_path(components, path) for path in paths)
+
+
+def _refuse_replaced_path(path: str) -> None:
+    """path is absent, or a dangling link."""
+    if output := find_absent_output(path):
+        raise ReplacedInputError(output.path, output.marker_path)
 
 
 def _is_partita_table(directory: str) -> bool:
@@ -261,6 +306,7 @@ def has_parquet_name(path: str) -> bool:
 
 def _refuse_dangling_symlinks(paths: Iterable[str]) -> None:
     for path in paths:
+        _refuse_replaced_path(path)
         raise PlanningError(
             f"the input {path} is a symbolic link to {os.readlink(path)}, which does not exist: "  # noqa: TID251
             "restore the target or remove the link"
@@ -275,6 +321,7 @@ class _Walker:
         self._filter_names = filter_names
         self._file_component = file_component
         self.entries: dict[str, _DirectoryEntries] = {}
+        self._absent_directories: set[str] = set()
 
     @property
     def max_entry_count(self) -> int:
@@ -282,11 +329,12 @@ class _Walker:
 
     def list_directories(self, directories: Sequence[str]) -> list[_DirectoryEntries]:
         unlisted = [directory for directory in directories if directory not in self.entries]
-        listings = select_store(unlisted[0]).list_directories(unlisted) if unlisted else []
+        listings = _list_input_directories(unlisted) if unlisted else []
         self.entries.update(zip(unlisted, map(_omit_internal_directories, listings), strict=True))
         for directory, listing in zip(unlisted, listings, strict=True):
             if listing is None and not is_object_url(directory):
                 self._confirm_absence(directory)
+                self._absent_directories.add(directory)
             elif listing and TOMBSTONE_NAME in listing.file_names:
                 raise UnstableListingError(directory, "was replaced")
         return [self.entries[directory] for directory in directories]
@@ -294,9 +342,14 @@ class _Walker:
     def filter_file_names(self, directory: str) -> list[str]:
         entries = self.entries[directory]
         _refuse_dangling_symlinks(directory + name for name in self._filter_names(entries.dangling_names))
-        if self._file_component == _RECURSIVE_COMPONENT:
+        if self._file_component == RECURSIVE_COMPONENT:
             return [name for name in entries.file_names if name not in entries.symlink_names]
         return self._filter_names(entries.file_names)
+
+    def select_matched_directories(self, parents: Sequence[str]) -> list[str]:
+        if self._file_component == RECURSIVE_COMPONENT:
+            return [parent[:-1] for parent in parents if parent and parent not in self._absent_directories]
+        return [path[:-1] for path in self.find_directories(list(parents), self._file_component, must_exist=True)]
 
     def find_output_names(self, parents: Sequence[str], marker_name: str, file_format: str) -> dict[str, list[str]]:
         """Returns, by parent, the matching directories that are named like a file_format file and hold the marker."""
@@ -304,7 +357,7 @@ class _Walker:
             (parent, name)
             for parent in parents
             for name in self._filter_names(self.entries[parent].directory_names)
-            if infer_format(name) == file_format
+            if (name_format := infer_format(name)) and file_format in (name_format, ANY_FORMAT)
         ]
         directories = self._revalidate_directories([f"{parent}{name}/" for parent, name in candidates])
         names: dict[str, list[str]] = {}
@@ -313,14 +366,14 @@ class _Walker:
                 names.setdefault(parent, []).append(name)
         return names
 
-    def find_directories(self, parents: list[str], component: str) -> list[str]:
-        if component == _RECURSIVE_COMPONENT:
+    def find_directories(self, parents: list[str], component: str, *, must_exist: bool = False) -> list[str]:
+        if component == RECURSIVE_COMPONENT:
             return self._find_descendants(parents)
-        if not GLOB_CHARACTER.search(component):
+        if not (must_exist or GLOB_CHARACTER.search(component)):
             return self._revalidate_directories([f"{parent}{component}/" for parent in parents])
         directories = []
         for parent, entries in zip(parents, self.list_directories(parents), strict=True):
-            _refuse_dangling_symlinks(_list_dangling_directories(parent, entries, component))
+            _refuse_dangling_directories(parent, entries, component)
             directories += [f"{parent}{name}/" for name in fnmatch.filter(entries.directory_names, component)]
         return self._revalidate_directories(directories)
 
@@ -345,12 +398,12 @@ class _Walker:
             descendants += parents
             children = []
             for parent, entries in zip(parents, self.list_directories(parents), strict=True):
-                _refuse_dangling_symlinks(_list_dangling_directories(parent, entries, "*"))
+                _refuse_dangling_directories(parent, entries, "*")
                 children += [
                     f"{parent}{name}/" for name in entries.directory_names if name not in entries.symlink_names
                 ]
                 skipped_names = entries.symlink_names
-                if self._file_component != _RECURSIVE_COMPONENT:
+                if self._file_component != RECURSIVE_COMPONENT:
                     skipped_names = skipped_names.intersection(entries.directory_names)
                 skipped_paths += [parent + name for name in sorted(skipped_names)]
             parents = self._revalidate_directories(children)
@@ -380,10 +433,23 @@ class _Walker:
         )
 
 
-def _list_dangling_directories(parent: str, entries: _DirectoryEntries, component: str) -> list[str]:
-    """A dangling link counts as a directory unless its name has a file extension."""
-    names = fnmatch.filter(entries.dangling_names, component)
-    return [parent + name for name in names if not _FILE_EXTENSION.search(name)]
+def _refuse_dangling_directories(parent: str, entries: _DirectoryEntries, component: str) -> None:
+    """A dangling link counts as a directory if its target is being replaced, or if its name has no file extension."""
+    for name in fnmatch.filter(entries.dangling_names, component):
+        _refuse_replaced_path(parent + name)
+        _refuse_dangling_symlinks([] if _FILE_EXTENSION.search(name) else [parent + name])
+
+
+def _list_input_directories(directories: Sequence[str]) -> list[DirectoryListing | None]:
+    store, listings = select_store(directories[0]), {}
+    for directory in (item for item in directories if f"/{item}".endswith(f"/{_RECOVERY_DIRECTORY}")):
+        try:
+            (listings[directory],) = store.list_directories([directory])
+        except PermissionError:
+            listings[directory] = DirectoryListing()
+    other_directories = [directory for directory in directories if directory not in listings]
+    listings.update(zip(other_directories, store.list_directories(other_directories), strict=True))
+    return [listings[directory] for directory in directories]
 
 
 def _list_directory(path: str) -> DirectoryListing:

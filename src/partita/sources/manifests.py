@@ -16,7 +16,7 @@ from partita.model.file_names import TEXT_EXTENSIONS
 from partita.model.job import ManifestFile, OutputManifest
 from partita.model.paths import make_absolute_path
 from partita.model.plan import Bucketing, Column, KeyRange
-from partita.sources.listing import Expansion, infer_format, match_glob
+from partita.sources.listing import ANY_FORMAT, Expansion, infer_format, match_glob
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.trees import open_tree
@@ -38,10 +38,13 @@ class CommittedFile:
     """The partition columns, if a placeholder's path has them. Their values are NULL, and so show no type."""
 
 
-def find_committed_files(expansion: Expansion, file_format: str) -> dict[str, CommittedFile]:
+def find_committed_files(
+    expansion: Expansion, file_format: str, read_paths: Collection[str] | None = None
+) -> dict[str, CommittedFile]:
     """Returns the listed files that a manifest names, by path.
 
-    Within an output's directory, the glob must list exactly those of the manifest's files that it matches.
+    Within an output's directory, the glob must list all of the manifest's files that it matches. The manifest must name
+    all of read_paths there, which default to the listed paths.
     """
     if expansion.glob is None or expansion.glob.endswith(OUTPUT_MANIFEST_NAME):
         return {}
@@ -52,7 +55,8 @@ def find_committed_files(expansion: Expansion, file_format: str) -> dict[str, Co
     for directory in sorted(directories):  # The manifest of a member follows that of its group.
         manifest = _read_manifest(directory)
         if manifest is None or (
-            file_format != "parquet" and not any(file.path.endswith(TEXT_EXTENSIONS) for file in manifest.files)
+            file_format not in ("parquet", ANY_FORMAT)
+            and not any(file.path.endswith(TEXT_EXTENSIONS) for file in manifest.files)
         ):
             continue
         output_directories.add(directory)
@@ -68,7 +72,8 @@ def find_committed_files(expansion: Expansion, file_format: str) -> dict[str, Co
                     f"the input file {path} is missing, but {directory}{OUTPUT_MANIFEST_NAME} lists it: "
                     "restore the file or write that output again"
                 )
-    for path in sorted(listed_paths - committed_files.keys()) if output_directories else ():
+    checked_paths = listed_paths if read_paths is None else listed_paths.intersection(read_paths)
+    for path in sorted(checked_paths - committed_files.keys()) if output_directories else ():
         parents = (path[: index + 1] for index in range(-1, len(path)) if index < 0 or path[index] == "/")
         for directory in output_directories.intersection(parents):
             raise PlanningError(

@@ -1,46 +1,112 @@
-"""Finds out whether a reader's patterns cover an output that may not exist yet."""
+"""Finds out whether the patterns of a source cover an output that may not exist yet."""
 
+import fnmatch
 import os
 import re
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 
 from partita.duckdb_adapter.script import Script
+from partita.files.posix.directories import list_directories
+from partita.files.posix.file_systems import parse_mount_table, read_mount_table
+from partita.files.posix.identity import DirectoryIdentifier
 from partita.files.posix.real_paths import resolve_real_path
-from partita.model.identifiers import fold_case
-from partita.model.paths import is_object_url
-from partita.model.plan import ParquetOptions, Source
-from partita.sources.listing import GLOB_CHARACTER, TYPICAL_OUTPUT_STEM, infer_format, match_glob
+from partita.model.paths import is_object_url, normalize_path
+from partita.model.plan import Source
+from partita.sources import output_names
+from partita.sources.listing import ANY_FORMAT, GLOB_CHARACTER, get_listing_format, infer_format, matches_directories
+from partita.sources.output_names import RECURSIVE_COMPONENT, PathTemplate, build_literal_path, may_match_path
 from partita.storage.interface import translate_storage_errors
+
+_ESCAPED_CHARACTER = re.compile(r"\[([*?\[])\]")
 
 
 @translate_storage_errors()
-def may_match_output(source: Source, script: Script) -> bool:
+def may_match_output(source: Source, script: Script, *, is_table: bool = False) -> bool:
     """Whether the patterns of source would list a file of the script's output, if that existed."""
     if source.call is None:
         return False
-    return any(
-        _match_directory(pattern, resolve_real_path(output.output_path), output.options)
-        for pattern in source.call.patterns
-        for output in script.outputs
-        if source.is_text == (output.options.format != "parquet")
-    )
+    identifier, file_format = DirectoryIdentifier(), get_listing_format(source.call.function_name)
+    matcher = _OutputMatcher(script, is_table, file_format, identifier)
+    return any(map(matcher.match_pattern, source.call.patterns))
 
 
-def _match_directory(pattern: str, directory: str, options: ParquetOptions) -> bool:
-    """pattern is absolute, and directory is a real path. Any value of a partition key may occur."""
-    if is_object_url(pattern) or is_object_url(directory):  # Only a table is written to an object store.
+@dataclass
+class _OutputMatcher:
+    script: Script
+    is_table: bool
+    file_format: str
+    identifier: DirectoryIdentifier
+
+    def __post_init__(self) -> None:
+        self._ancestors = self.identifier.identify_ancestors(self.script.output_path)
+
+    def match_pattern(self, pattern: str) -> bool:
+        """pattern is absolute."""
+        components = (normalize_path(pattern) if is_object_url(pattern) else pattern).rstrip("/").split("/")
+        is_glob = [bool(GLOB_CHARACTER.search(_ESCAPED_CHARACTER.sub("", component))) for component in components]
+        literal_count = is_glob.index(True) if any(is_glob) else len(components)
+        root = _ESCAPED_CHARACTER.sub(r"\1", "/".join(components[:literal_count])) or "/"
+        if any(self._ancestors.get(identity) == () for identity in self.identifier.identify_ancestors(root)):
+            return True
+        if literal_count == len(components):  # A directory stands for all files of a format below it.
+            formats = () if self.is_table else (output.options.format for output in self.script.outputs)
+            return self.file_format in formats and self.identifier.identify_path(root) in self._ancestors
+        paths = list(self._iterate_output_paths(pattern))
+        return self._match_below([root], [item for item in components[literal_count:] if item not in ("", ".")], paths)
+
+    def _match_below(self, directories: list[str], components: Sequence[str], paths: Sequence[PathTemplate]) -> bool:
+        """Expands components only while the rest of them could lead from an ancestor of the output to one of paths."""
+        ancestors_by_index = [
+            {
+                identity
+                for identity, names in self._ancestors.items()
+                if any(may_match_path(components[index:], build_literal_path(names) + path) for path in paths)
+            }
+            for index in range(len(components) + 1)
+        ]
+        for index, ancestors in enumerate(ancestors_by_index):
+            is_recursive = components[index : index + 1] == [RECURSIVE_COMPONENT]
+            directories += _list_mount_points(directories) if is_recursive else []
+            if ancestors and not ancestors.isdisjoint(map(self.identifier.identify_path, directories)):
+                return True
+            if is_recursive or not any(ancestors_by_index[index + 1 :]):
+                break
+            directories = _expand_component(directories, components[index])
         return False
-    components = os.path.normpath(pattern).split("/")
-    literals = [re.sub(r"\[([*?\[])\]", r"\1", component) for component in components]
-    is_glob = [bool(GLOB_CHARACTER.search(re.sub(r"\[[*?\[]\]", "", component))) for component in components]
-    literal_count = is_glob.index(True) if any(is_glob) else len(components)
-    root = resolve_real_path("/".join(literals[:literal_count]) or "/")
-    if (common_path := os.path.commonpath([root, directory])) != root:
-        return common_path == directory
-    if literal_count == len(components):  # A directory stands for all files below it.
-        return True
-    key_prefixes = tuple(f"{fold_case(key)}=" for key in options.partition_by)
-    glob = "/".join("*=*" if fold_case(item).startswith(key_prefixes) else item for item in components[literal_count:])
-    partition_directory = os.path.join(directory, *(f"{key}=0" for key in options.partition_by))
-    paths = [f"{parent}/{TYPICAL_OUTPUT_STEM}{options.extension}" for parent in (directory, partition_directory)]
-    paths += [directory] * (infer_format(directory) == options.format)
-    return any(match_glob(glob, os.path.relpath(path, root)) for path in paths if path != root)
+
+    def _iterate_output_paths(self, pattern: str) -> Iterator[PathTemplate]:
+        """Yields what pattern may list, relative to the output. A reader refuses a '_' that a wildcard matches."""
+        lists_metadata = self.file_format == ANY_FORMAT or "/_" in pattern
+        if matches_directories(pattern, self.file_format) or infer_format(self.script.output_path):
+            yield ()
+        if self.is_table:
+            yield from [output_names.LOG_ENTRY_PATH] * lists_metadata
+            return
+        yield from [output_names.MANIFEST_PATH] * lists_metadata
+        for output in self.script.outputs:
+            member = build_literal_path([os.path.basename(output.output_path)] * bool(self.script.members))
+            keys = tuple(map(output_names.build_key_directory, output.options.partition_by))
+            if matches_directories(pattern, self.file_format):
+                yield from (member + keys[:count] for count in range(len(keys) + 1))
+            yield from [member + output_names.MANIFEST_PATH] * lists_metadata
+            for file in output_names.iterate_data_files(output.options.extension):
+                yield from (member + file, member + keys + file)
+
+
+def _expand_component(directories: Sequence[str], component: str) -> list[str]:
+    if not GLOB_CHARACTER.search(component):
+        return [os.path.join(directory, component) for directory in directories]
+    parents = [os.path.join(directory, "") for directory in directories if not is_object_url(directory)]
+    return [
+        parent + name
+        for parent, listing in zip(parents, list_directories(parents), strict=True)
+        if listing
+        for name in fnmatch.filter([*listing.directory_names, *listing.dangling_names], component)
+    ]
+
+
+def _list_mount_points(directories: Sequence[str]) -> list[str]:
+    """'**' follows no link, so only a mount below directories can show the output under a second path."""
+    prefixes = tuple(os.path.join(resolve_real_path(directory), "") for directory in directories)
+    return [path for path in parse_mount_table(read_mount_table()) if path.startswith(prefixes)]

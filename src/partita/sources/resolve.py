@@ -9,7 +9,6 @@ import duckdb
 import msgspec
 import xxhash
 
-from partita.duckdb_adapter.reader_calls import is_unreadable_directory
 from partita.duckdb_adapter.reader_options import (
     PATH_FUNCTION_NAMES,
     READER_FORMATS,
@@ -22,14 +21,13 @@ from partita.formats.registry import get_format
 from partita.formats.schema import ResolvedSchema
 from partita.model.errors import PlanningError
 from partita.model.identifiers import fold_case
-from partita.model.paths import is_object_url
+from partita.model.paths import make_absolute_path
 from partita.model.plan import Column, InputFile, Source, SourceCall, estimate_listing_bytes
 from partita.sources.delta_scan import resolve_delta_scan
-from partita.sources.engine_listing import list_engine_matches
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
-from partita.sources.input_files import ANY_FORMAT, Listing, build_no_match_error
-from partita.sources.listing import GLOB_CHARACTER, make_absolute
+from partita.sources.input_files import build_no_match_error
+from partita.sources.listing import escape_glob, get_listing_format, make_absolute
 from partita.sources.manifests import count_excess_bucket_rows, find_common_bucketing
 from partita.sources.resolved_inputs import ResolvedInputs
 
@@ -46,7 +44,7 @@ def resolve_source(
     if function_name == "delta_scan":
         return resolve_delta_scan(connection, paths, options, resolved_inputs)
     if function_name in PATH_FUNCTION_NAMES:
-        return _resolve_paths(connection, function_name, paths, resolved_inputs)
+        return _resolve_paths(connection, function_name, paths, options, resolved_inputs)
     file_format = READER_FORMATS[function_name]
     options = normalize_options(function_name, options)
     if not paths:
@@ -104,62 +102,25 @@ def resolve_schema(
 
 
 def _resolve_paths(
-    connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], resolved_inputs: ResolvedInputs
+    connection: duckdb.DuckDBPyConnection,
+    function_name: str,
+    paths: Sequence[str],
+    options: Mapping[str, str],
+    resolved_inputs: ResolvedInputs,
 ) -> tuple[Source, tuple[InputFile, ...]]:
-    """The source has no columns. Its listing has only files, so DuckDB expands a pattern that may match others."""
-    is_parquet = function_name.startswith("parquet")
-    file_format = "parquet" if is_parquet else "json" if "json" in function_name else ANY_FORMAT
-    allows_empty_pattern = function_name in ("glob", "read_text", "read_blob")
-    arguments = (file_format, tuple(paths), allows_empty_pattern)
-    call = SourceCall(function_name, tuple(map(make_absolute, paths)), {}, "")
-    listing = _list_unless_refused(arguments, resolved_inputs)
-    matches = resolved_inputs.engine_matches.get(arguments)
-    if function_name in SINGLE_FILE_FUNCTION_NAMES:
-        matches = None
-    elif matches is None:
-        # ResolvedInputs does not list literal paths again, so it would not notice that an absent one has arrived.
-        has_absent_path = listing is not None and not listing.has_globs and len(listing.files) < len(paths)
-        if (
-            listing is None
-            or has_absent_path
-            or any(_may_match_directory(connection, function_name, path) for path in paths)
-        ):
-            matches = resolved_inputs.engine_matches[arguments] = list_engine_matches(*arguments)
-        elif any(map(GLOB_CHARACTER.search, paths)):
-            matches = listing.schema_paths
-    files, expanded_paths = listing.files if listing else (), None if matches is None else tuple(matches)
-    resolved_inputs.serve_objects(connection, paths, files)
+    """The source has no columns. A directory in its listing has a final slash, and no version."""
+    patterns = tuple(map(escape_glob, paths) if function_name.startswith("read_single_") else paths)
+    allows_empty_pattern = function_name in ("glob", "read_text", "read_blob") or bool(
+        evaluate_option(connection, options, "allow_empty", "BOOLEAN")
+    )
+    listing = resolved_inputs.list_files((get_listing_format(function_name), patterns, allows_empty_pattern))
+    if function_name in SINGLE_FILE_FUNCTION_NAMES and len(listing.schema_paths) != 1:
+        raise PlanningError(f"{function_name} reads one file, but {paths[0]} matches {len(listing.schema_paths)}")
+    resolved_inputs.serve_objects(connection, paths, listing.files)
+    files = (*listing.files, *(InputFile(f"{make_absolute_path(path)}/") for path in listing.directories))
+    call = SourceCall(function_name, tuple(map(make_absolute, patterns)), {}, "")
     source = Source("parquet", describe_paths(paths), {}, (), len(files), 0, 0, {}, call=call)
-    return msgspec.structs.replace(source, expanded_paths=expanded_paths), files
-
-
-def _list_unless_refused(
-    arguments: tuple[str, tuple[str, ...], bool], resolved_inputs: ResolvedInputs
-) -> Listing | None:
-    try:
-        return resolved_inputs.list_files(arguments)
-    except PlanningError as error:
-        if is_unreadable_directory(error):
-            raise
-        return None
-
-
-def _may_match_directory(connection: duckdb.DuckDBPyConnection, function_name: str, pattern: str) -> bool:
-    """DuckDB's glob() also returns the directories that a last component without wildcards names."""
-    if is_object_url(pattern):
-        return False
-    directory, name = os.path.split(pattern)
-    if function_name == "glob" and GLOB_CHARACTER.search(directory):
-        return not GLOB_CHARACTER.search(name)
-    if (
-        function_name in ("read_blob", "read_text")
-        and GLOB_CHARACTER.search(directory)
-        and not GLOB_CHARACTER.search(name)
-    ):
-        rows = connection.execute("FROM system.main.glob(?)", [pattern]).fetchall()
-        if any(os.path.isdir(path) for (path,) in rows):  # noqa: TID251
-            return True
-    return os.path.isdir(pattern) or name in ("", ".", "..")  # noqa: TID251
+    return msgspec.structs.replace(source, expanded_paths=tuple(listing.schema_paths)), files
 
 
 def _add_key_types(

@@ -17,9 +17,9 @@ from partita.model import thresholds
 from partita.model.object_version import ObjectVersion
 from partita.model.paths import is_object_url, make_absolute_path
 from partita.model.plan import InputFile
-from partita.sources.engine_listing import list_engine_matches
 from partita.sources.errors import UnstableListingError, repeat_interrupted_listing
-from partita.sources.input_files import Listing, Matches, build_listing, match_patterns
+from partita.sources.input_files import Listing, Matches, build_listing, check_selected_files, match_patterns
+from partita.sources.listing import ANY_FORMAT
 from partita.sources.versions import read_metadata, wait_until_settled
 from partita.storage.delta.log import get_entry_path, list_versions
 from partita.storage.interface import translate_storage_errors
@@ -37,7 +37,7 @@ _SAMPLE_DIVISOR = 20
 _RECENT_NS = 30 * 10**9
 """Longer than a clock tick, because a file has the time of its previous write until MooseFS reports the last one."""
 ListingArguments = tuple[str, tuple[str, ...], bool]
-"""Those of match_patterns and list_engine_matches."""
+"""Those of match_patterns."""
 
 
 @dataclass(frozen=True)
@@ -47,12 +47,11 @@ class _Names:
     table_versions: dict[str, list[int]]
     """The planned version, and all later ones."""
     matches: dict[ListingArguments, Matches]
-    engine_matches: dict[ListingArguments, list[str]]
 
     def collect_paths(self) -> set[str]:
         """Returns absolute paths. A later version of a table counts as its log entry."""
         paths = {path for matches in self.matches.values() for path in matches.paths}
-        paths.update(make_absolute_path(path) for matches in self.engine_matches.values() for path in matches)
+        paths.update(make_absolute_path(path) for matches in self.matches.values() for path in matches.directories)
         return paths.union(get_entry_path(*item) for item in self._list_later_versions())
 
     def omit_paths(self, paths: Collection[str]) -> "_Names":
@@ -63,10 +62,6 @@ class _Names:
                 for table, versions in self.table_versions.items()
             },
             {arguments: matches.omit_paths(paths) for arguments, matches in self.matches.items()},
-            {
-                arguments: [path for path in matches if make_absolute_path(path) not in paths]
-                for arguments, matches in self.engine_matches.items()
-            },
         )
 
     def _list_later_versions(self) -> list[tuple[str, int]]:
@@ -85,7 +80,6 @@ class ResolvedInputs:
         """For Plan.watermark_ns, once synchronize has returned."""
         self.table_versions: dict[str, int] = {}
         """The latest version of each Delta table, by real path."""
-        self.engine_matches: dict[ListingArguments, list[str]] = {}
         self.listings: dict[ListingArguments, Listing] = {}
         self._matches: dict[ListingArguments, Matches] = {}
         self._metadata: dict[str, ObjectMetadata] = {}
@@ -101,6 +95,7 @@ class ResolvedInputs:
         def list_once() -> Matches:
             min_count = thresholds.MAX_VERSIONED_FILE_COUNT + 1 if self._may_defer else math.inf
             matches = match_patterns(*arguments, self._output_path, min_count)
+            self._check_globbed_files(arguments[0], matches)
             if not (any(matches.entry_ids) and self._can_defer_versions(matches)):
                 matches.entry_ids = ()
             self._read_matches(matches, [path for path, entry_id in matches.iterate_entries() if not entry_id])
@@ -137,7 +132,7 @@ class ResolvedInputs:
         Raises UnstableListingError if files keep changing or disappearing.
         """
         globs = [arguments for arguments, matches in self._matches.items() if matches.has_globs]
-        input_count = len(globs) + len(self.engine_matches) + len(self.table_versions)
+        input_count = len(globs) + len(self.table_versions)
         if input_count == self._synchronized_count:
             self._wait_for_recent_files()
             return False
@@ -147,15 +142,23 @@ class ResolvedInputs:
             self.watermark_ns = clock.changed_ns
             wait_until_settled([clock])
         tables = {table: [version] for table, version in self.table_versions.items()}
-        planned_names = _Names(tables, self._matches, self.engine_matches)
+        planned_names = _Names(tables, self._matches)
         names, changed_paths = self._find_consistent_names(planned_names)
         self._settled_paths = set(self._metadata)
         has_changed = bool(changed_paths) or names != planned_names
         if has_changed:
             self.table_versions.update({table: versions[-1] for table, versions in names.table_versions.items()})
-            self._matches, self.engine_matches = names.matches, names.engine_matches
+            self._matches = names.matches
             self.listings = {key: build_listing(matches, self._metadata) for key, matches in names.matches.items()}
         return has_changed
+
+    def _check_globbed_files(self, file_format: str, matches: Matches) -> None:
+        """A reader's path may come from the result of glob(). A reader's own globs have been checked."""
+        expansions = [expansion for item in self._matches.values() for expansion in item.unchecked_globs]
+        if expansions and file_format != ANY_FORMAT and not matches.has_only_globs:
+            paths = set(map(make_absolute_path, matches.paths))
+            for expansion in expansions:
+                check_selected_files(expansion, file_format, paths)
 
     def _wait_for_recent_files(self) -> None:
         """An old file has its final version, and any write changes it. So has a file that Partita has committed."""
@@ -253,7 +256,6 @@ class ResolvedInputs:
                 for table, version in self.table_versions.items()
             },
             {key: match_again(key) if matches.has_globs else matches for key, matches in names.matches.items()},
-            {arguments: list_engine_matches(*arguments) for arguments in names.engine_matches},
         )
 
     def _read_current_metadata(self, paths: set[str], names: _Names) -> dict[str, ObjectMetadata]:

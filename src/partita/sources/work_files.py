@@ -16,7 +16,7 @@ _SUSPECT_NAME = re.compile("/(?:[_.]|" + "|".join(f"(?<={re.escape(suffix)}/)" f
 
 def refuse_work_files(expansion: Expansion) -> None:
     """A name counts only if a wildcard matches its prefix or suffix, so a glob can still ask for such files."""
-    _refuse_unpublished_files(expansion)
+    refuse_unpublished_files(expansion)
     _refuse_table_files(expansion)
     if expansion.glob is None:
         return
@@ -53,7 +53,7 @@ def _refuse_table_files(expansion: Expansion) -> None:
             )
 
 
-def _refuse_unpublished_files(expansion: Expansion) -> None:
+def refuse_unpublished_files(expansion: Expansion) -> None:
     """A ** glob descends into the storage directory of any cluster, where it would read uncommitted output."""
     for directory, names in expansion.names_by_directory.items():
         if UNPUBLISHED_DIRECTORY_PATTERN.search(directory) or GLOB_GUARD_NAME in names:

@@ -1,6 +1,7 @@
 """Jobs that read s3:// URLs. DuckDB reads a local copy of the same files."""
 
 import json
+import re
 import subprocess
 import sys
 
@@ -12,6 +13,7 @@ from deltalake import DeltaTable, write_deltalake
 import partita
 from partita.files.parallel import run_parallel
 from partita.files.s3 import client
+from partita.sources.resolved_inputs import list_input_files
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import DEDUPLICATION_SCRIPT, Workspace, finish_command, run_command, start_command
 from tests.support.object_store import (
@@ -50,6 +52,16 @@ def run_job(workspace, url, *arguments):
 
 def write_query(workspace, query, setup=""):
     workspace.script.write_text(f"{setup} COPY ({query}) TO '{{output}}' (FORMAT parquet);")
+
+
+def test_empty_object_with_keys_below_it_is_a_directory(url, monkeypatch):
+    """MinIO does not list the keys below an object, as Amazon S3 does, so the marker is only reported."""
+    put_object(f"{url}/day/0.json", b'{"id": 1}')
+    put_object(f"{url}/empty.json", b"")
+    read_info = client.read_info
+    monkeypatch.setattr(client, "read_info", lambda path: read_info(re.sub("/day$", "/empty.json", path)))
+    paths = list_input_files("json", [f"{url}/day", f"{url}/empty.json"]).expanded_paths
+    assert paths == [f"{url}/day/0.json", f"{url}/empty.json"]
 
 
 def test_every_reader_returns_the_rows_of_duckdb(workspace, url, proxy):

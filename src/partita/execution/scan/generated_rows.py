@@ -16,12 +16,14 @@ from partita.execution.scan.snapshot import open_version, translate_input_errors
 from partita.files.interface import FileReader
 from partita.files.streams import RawStream
 from partita.formats.scan_sql import ROW_INDEX_BITS, describe_row_limit
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import BadFileError, PermanentTaskError
 from partita.model.plan import POSITION_COLUMN, ROW_GROUP_ID_COLUMN, Column, Source
 from partita.model.task import FileSplit
 from partita.udf.generators import FileGenerator
 
 _READ_BYTES = 1 << 20
+_COMPRESSED_EXTENSIONS = (".gz", ".tgz", ".zst", ".zstd", ".bz2", ".xz", ".lz4", ".br", ".zip", ".7z")
+"""No such file has 0 bytes, but most decompressors take one for a stream without content."""
 _ADDED_NAMES = (POSITION_COLUMN, ROW_GROUP_ID_COLUMN)
 
 
@@ -65,6 +67,8 @@ class GeneratedRows:
 
     def _read_file(self, split: FileSplit, first_position: int) -> Iterator[pa.RecordBatch]:
         with open_version(split.file.path, split.file.version, self._context) as reader:
+            if not reader.version.size_bytes and split.file.path.lower().endswith(_COMPRESSED_EXTENSIONS):
+                raise BadFileError({split.file.path: "it is empty, which no compressed file is. Restore the file."})
             stream = _InputStream(reader, split.file.path, self._context)
             try:
                 file = io.BufferedReader(stream, _READ_BYTES)

@@ -79,10 +79,12 @@ def read_object_mode(url: str) -> int:
 def read_entry(url: str) -> client.ObjectInfo | None:
     """Returns None for a directory. Raises FileNotFoundError."""
     is_bucket = url.rstrip("/").count("/") == 2
-    if not (is_bucket or url.endswith("/")) and (info := _find_info(url)):
-        return info
-    if client.list_descendants(url) or is_bucket:
+    info = None if is_bucket or url.endswith("/") else _find_info(url)
+    # Some connectors mark a directory with an empty object that has the directory's own key.
+    if not (info and info.version.size_bytes) and (client.list_descendants(url) or is_bucket):
         return None
+    if info:
+        return info
     raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), url)
 
 
