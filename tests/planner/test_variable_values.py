@@ -6,8 +6,9 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 
-from partita.binding.front_end import has_file_variable, is_unrepeatable_variable
-from partita.duckdb_adapter.script import parse_script, parse_setup_statements
+import partita
+from partita.binding.front_end import has_file_variable
+from partita.duckdb_adapter.script import parse_script
 from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import UnsupportedQueryError, UsageError
 from partita.model.settings import JobSettings
@@ -82,10 +83,10 @@ def test_variable_that_reads_a_file_without_from_is_a_file_variable(tmp_path):
 
 
 def test_variable_over_a_replaced_random_macro_is_unrepeatable():
-    *macros, variable = parse_setup_statements(
-        "CREATE MACRO a() AS 1; CREATE MACRO b() AS a(); CREATE OR REPLACE MACRO a() AS random(); SET VARIABLE n = b()"
-    )
-    assert is_unrepeatable_variable(variable, macros)
+    with partita.connect() as session:
+        session.execute("CREATE MACRO a() AS 1; CREATE MACRO b() AS a(); CREATE OR REPLACE MACRO a() AS random()")
+        with pytest.raises(UsageError, match="each job would evaluate it again"):
+            session.execute("SET VARIABLE n = b()")
 
 
 def test_variable_over_a_delta_table_is_refused(tmp_path):

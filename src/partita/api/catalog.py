@@ -8,7 +8,7 @@ from typing import Any, Literal
 import duckdb
 
 from partita.api.definition import Definition
-from partita.binding.front_end import SessionBinder, is_unrepeatable_variable
+from partita.binding.front_end import SessionBinder
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.error_texts import translate_duckdb_errors
 from partita.duckdb_adapter.script import parse_setup_statements
@@ -48,9 +48,7 @@ class Catalog:
                 raise UsageError(f"{statement.name} is already defined as a Python function. Choose another name.")
             if key in self._definitions and "REPLACE" not in (token.word for token in tokenize(statement.sql)[:3]):
                 raise UsageError(f"{statement.name} is already defined. Use CREATE OR REPLACE, or another name.")
-            if statement.kind == "variable" and is_unrepeatable_variable(
-                statement, parse_setup_statements(";\n".join(self.statements))
-            ):
+            if statement.kind == "variable" and self._session_binder.is_unrepeatable_variable(statement):
                 raise UsageError(
                     f"variable {statement.name} uses FROM, the clock or random values, and each job would evaluate it "
                     "again. Compute a constant in Python, or set the variable in the script of Session.submit."

@@ -1,13 +1,67 @@
-"""Finds, from their text alone, the views, macros and tables that the statements of a script may use."""
+"""Finds the views and macros that the statements of a script may use, before they are bound."""
 
 from collections.abc import Iterable, Sequence
-from itertools import pairwise
 
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.macro_overloads import split_overloads
+from partita.duckdb_adapter.references import References, find_references
 from partita.duckdb_adapter.script import SetupStatement
-from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, list_reserved_words, tokenize
+from partita.duckdb_adapter.tokens import list_reserved_words, tokenize
 from partita.model.identifiers import fold_case
 
-DYNAMIC_QUERY_NAMES = frozenset({"query", "query_table"})
+
+class Dependencies:
+    """Reads DuckDB's syntax trees. It ignores scopes, so a CTE counts as a use of the view with its name."""
+
+    def __init__(self, binder: Binder) -> None:
+        self._binder = binder
+        self._references: dict[SetupStatement | str, References] = {}
+
+    def find_references(self, sql: SetupStatement | str) -> References:
+        """sql is a statement or a query."""
+        if sql not in self._references:
+            self._references[sql] = find_references(_list_queries(sql), self._binder)
+        return self._references[sql]
+
+    def list_used_definitions(
+        self, users: Iterable[SetupStatement | str], statements: Iterable[SetupStatement]
+    ) -> list[SetupStatement]:
+        """Returns the views and macros among statements that users may reach, each version of a replaced one too."""
+        definitions = [statement for statement in statements if statement.kind in ("view", "macro")]
+        unused: dict[tuple[str, str], list[SetupStatement]] = {}
+        for definition in definitions:
+            unused.setdefault((definition.kind, fold_case(definition.name)), []).append(definition)
+        pending = list(users)
+        while pending and unused:
+            references = self.find_references(pending.pop())
+            if references.is_dynamic:
+                return definitions
+            for kind, names in ("view", references.table_names), ("macro", references.function_names):
+                pending += (definition for name in names for definition in unused.pop((kind, name), ()))
+        return [item for item in definitions if (item.kind, fold_case(item.name)) not in unused]
+
+    def list_references(
+        self, users: Sequence[SetupStatement | str], statements: Iterable[SetupStatement]
+    ) -> list[References]:
+        """Returns the references of users and of the definitions that they may reach."""
+        return list(map(self.find_references, [*users, *self.list_used_definitions(users, statements)]))
+
+    def list_unused_views(self, statements: Sequence[SetupStatement], queries: Iterable[str]) -> set[SetupStatement]:
+        """Binding a view lists its files, so a job omits these."""
+        views = [statement for statement in statements if statement.kind == "view"]
+        target_names = list_defined_names(statements, "table", "insert", "drop")
+        roots = [item for item in statements if item.kind != "view" or fold_case(item.name) in target_names]
+        return set(views).difference(roots, self.list_used_definitions([*queries, *roots], views))
+
+
+def _list_queries(sql: SetupStatement | str) -> list[str]:
+    if isinstance(sql, str):
+        return [sql]
+    if sql.kind == "macro":
+        return [query for overload in split_overloads(sql.body) for query in overload.list_queries()]
+    if sql.kind == "variable":
+        return [f"SELECT {sql.body}"]
+    return [sql.body] if sql.body and sql.kind != "setting" else []
 
 
 def list_names(text: str) -> set[str]:
@@ -29,34 +83,3 @@ def list_column_references(text: str) -> set[str]:
 
 def list_defined_names(statements: Iterable[SetupStatement], *kinds: str) -> set[str]:
     return {fold_case(statement.name) for statement in statements if statement.kind in kinds}
-
-
-def list_used_definitions(statement: SetupStatement, statements: Sequence[SetupStatement]) -> list[SetupStatement]:
-    """Returns the views, macros and tables that statement may use, in any order, since each can be replaced."""
-    used, unused = [statement], [other for other in statements if other.kind in ("view", "macro", "table")]
-    for current in used:
-        names = list_names(current.body)
-        if has_table := bool(names & TABLE_KEYWORDS):
-            pairs = pairwise(token for token in tokenize(current.body) if token.kind != "comment")
-            if any(fold_case(name.name) in DYNAMIC_QUERY_NAMES and bracket.text == "(" for name, bracket in pairs):
-                return used[1:] + unused
-            names |= {fold_case(token.text.strip("'")) for token in tokenize(current.body)}
-        used += [other for other in unused if fold_case(other.name) in names and (has_table or other.kind == "macro")]
-        unused = [other for other in unused if other not in used]
-    return used[1:]
-
-
-def list_unused_views(statements: Sequence[SetupStatement], queries: Iterable[str]) -> list[SetupStatement]:
-    """Binding a view lists its files. A string can name a view too, and query() can compute a name."""
-    unused = [statement for statement in statements if statement.kind == "view"]
-    texts = [*queries, *(statement.body or statement.sql for statement in statements if statement.kind != "view")]
-    while texts and unused:
-        text = texts.pop()
-        names = list_names(text)
-        if names & DYNAMIC_QUERY_NAMES:
-            return []
-        names |= {fold_case(token.text.strip("'")) for token in tokenize(text)}
-        used = [view for view in unused if fold_case(view.name) in names]
-        texts += [view.body for view in used]
-        unused = [view for view in unused if view not in used]
-    return unused

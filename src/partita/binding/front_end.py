@@ -9,45 +9,41 @@ from functools import partial
 import duckdb
 import msgspec
 
-from partita.binding.definitions import (
-    DYNAMIC_QUERY_NAMES,
-    list_defined_names,
-    list_names,
-    list_unused_views,
-    list_used_definitions,
-)
+from partita.binding.definitions import Dependencies, list_defined_names, list_names
 from partita.binding.script_tables import ScriptTables
 from partita.binding.source_tables import (
     SourceResolver,
     SourceTables,
     check_column_names,
     create_source_table,
-    is_file_variable,
-    refuse_reading_variable,
 )
-from partita.binding.table_variables import (
-    MACRO_PREFIX_PATTERN,
-    TableVariables,
-    check_constant_use,
-    defer_table_variables,
+from partita.binding.table_variables import TableVariables, check_constant_use
+from partita.binding.variable_checks import (
+    check_client_variable,
+    check_reassignment,
+    check_variable_scans,
+    may_read_files,
 )
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_query import BoundQuery, name_statement, read_clock
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import find_reader_casts
 from partita.duckdb_adapter.csv_read_columns import find_read_columns
+from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.field_usage import add_field_usage, check_refused_fields, merge_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.json_usage import find_json_origins
 from partita.duckdb_adapter.large_integers import find_large_integer_columns
+from partita.duckdb_adapter.plan_scans import find_plan_scans
 from partita.duckdb_adapter.reader_calls import ReaderCall
-from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FORMATS
+from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FORMATS, infer_reader_name
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
+from partita.duckdb_adapter.references import DYNAMIC_QUERY_NAMES
 from partita.duckdb_adapter.script import Script, SetupStatement, format_redefinition
 from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
-from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
+from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.identifiers import fold_case
 from partita.model.plan import FieldUsage, InputFile, ParquetOptions, Source
@@ -65,7 +61,7 @@ _CLOCK_NAMES = list_function_names("clock") | {
     "localtimestamp",
 }
 _UNREPEATABLE_NAMES = _CLOCK_NAMES | list_function_names("random", "unrepeatable") | {"sample", "tablesample"}
-_QUERY_KINDS = ("table", "insert", "table_variable")
+_QUERY_KINDS = ("table", "insert")
 _VIRTUAL_COLUMN_ERROR = re.compile(f'(?:Referenced column|column named) "({"|".join(VIRTUAL_COLUMNS)})"')
 
 
@@ -90,10 +86,7 @@ def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: 
     """Leaves the script's macros and views in a catalog that other connections do not search."""
     register_functions(connection, script.functions, is_planning=True)
     register_variant_check(connection, script.functions)
-    script = defer_table_variables(script)
-    _check_variables(script.setup_statements)
-    _check_try_in_variables(script)
-    return _ScriptBinder(_remove_unused_views(script), Binder(connection), resolve).bind_statements()
+    return _ScriptBinder(script, Binder(connection), resolve).bind_statements()
 
 
 class _ScriptBinder:
@@ -101,13 +94,19 @@ class _ScriptBinder:
 
     def __init__(self, script: Script, binder: Binder, resolve: SourceResolver) -> None:
         binder.create_private_catalog()
-        self._script = script
+        self._dependencies = Dependencies(binder)
+        self._script = _remove_unused_views(script, self._dependencies)
         self._binder = binder
         self._sources = SourceTables(binder, resolve)
-        self._replacer = _build_replacer(binder, script.setup_statements, self._sources.create_table)
-        self._tables = ScriptTables(binder, self._replacer.replace_readers)
-        self._variables = TableVariables(binder, list_defined_names(script.setup_statements, "table_variable"))
+        self._replacer = _build_replacer(binder, (), self._sources.create_table)
+        self._tables = ScriptTables(binder, lambda query: self._replacer.replace_readers(query))
+        self._variables = TableVariables(binder)
         self._definitions: list[SetupStatement] = []
+        """The views and macros that have not been dropped, with replaced readers in sql but not in body."""
+        self._table_statements: list[SetupStatement] = []
+        """Those that created the tables that have not been dropped."""
+        self._variable_names: set[str] = set()
+        self._has_file_variable = False
         self._table_queries: list[BoundQuery] = []
         self._queries: list[BoundQuery] = []
         self._usages: dict[int, FieldUsage] = {}
@@ -117,7 +116,9 @@ class _ScriptBinder:
         script, statements = self._script, self._script.setup_statements
         for index, statement in enumerate(statements):
             # Outputs are bound as late as possible, since those that are bound together share the clock.
-            if statement.kind != "view" or fold_case(statement.name) in {fold_case(s.name) for s in statements[:index]}:
+            queries = [output.query for output in self._list_pending_outputs(index)]
+            definitions = [*self._definitions, statement]
+            if statement.kind != "view" or statement in self._dependencies.list_used_definitions(queries, definitions):
                 self._bind_outputs(index)
             with _name_statement(statement.label if statement.kind in _QUERY_KINDS else ""):
                 self._run_statement(statement)
@@ -139,7 +140,7 @@ class _ScriptBinder:
             tuple(self._sources.listings),
             capture_settings(self._binder, filter(is_semantic_setting, settings)),
             tuple(name for name in settings if not is_semantic_setting(name)),
-            _is_unrepeatable(script),
+            self._has_file_variable or bool(_list_script_names(script) & _UNREPEATABLE_NAMES),
             tuple(self._sources.variable_files),
             tuple(dict.fromkeys(self._sources.warnings)),
         )
@@ -148,20 +149,16 @@ class _ScriptBinder:
         match statement.kind:
             case "variable":
                 self._set_variable(statement)
-            case "table_variable":
-                query = self._replacer.replace_readers(f"SELECT {statement.body}")
-                query_index = self._bind_table_query(statement, query)
-                self._variables.set_variable(statement.name, self._binder.describe_query(query)[0][1], query_index)
             case "table":
+                self._check_new_name(statement)
                 self._tables.create_table(statement, partial(self._bind_table_query, statement))
+                self._table_statements.append(statement)
             case "insert":
                 self._tables.insert_rows(statement, partial(self._bind_table_query, statement))
             case "drop":
-                self._tables.drop_entry(statement)
-                kind = [token.word for token in tokenize(statement.sql) if token.kind != "comment"][1]
-                key = kind.lower().replace("function", "macro"), fold_case(statement.name)
-                self._definitions = [item for item in self._definitions if (item.kind, fold_case(item.name)) != key]
+                self._drop_entry(statement)
             case "view" | "macro":
+                self._check_new_name(statement)
                 self._binder.run_statement(sql := self._replacer.replace_in_statement(statement))
                 self._definitions.append(msgspec.structs.replace(statement, sql=sql))
             case "setting" if is_semantic_setting(statement.name):
@@ -174,31 +171,90 @@ class _ScriptBinder:
                 self._binder.run_statement(statement.sql)
                 if statement.name.lower() == "timezone":
                     apply_time_zone(self._binder.connection, self._script.functions)
+        self._replacer = _limit_names(self._replacer, [*self._definitions, *self._table_statements])
+
+    def _drop_entry(self, statement: SetupStatement) -> None:
+        self._tables.drop_entry(statement)
+        keys = dict.fromkeys(("table", "view"), self._binder.list_table_keys())
+        if fold_case(statement.name) in list_defined_names(self._definitions, "macro"):
+            keys["macro"] = self._binder.list_macro_keys()
+        for statements in self._definitions, self._table_statements:
+            statements[:] = [item for item in statements if item.kind not in keys or item.key in keys[item.kind]]
+
+    def _check_new_name(self, statement: SetupStatement) -> None:
+        """DuckDB resolves the names in a view or a macro at each use, but its readers are already replaced."""
+        name, is_macro = fold_case(statement.name), statement.kind == "macro"
+        if is_macro and name not in {*self._replacer.reader_names, *self._replacer.query_function_names}:
+            return
+        if not is_macro and (name in self._replacer.view_names or not infer_reader_name(name)):
+            return
+        for definition in self._definitions:
+            references = self._dependencies.find_references(definition)
+            if references.is_dynamic or name in (references.function_names if is_macro else references.table_names):
+                raise UnsupportedQueryError(
+                    f"Creating {statement.name} after the {definition.kind} {definition.name}",
+                    f"it would change the files that {definition.name} reads",
+                    "choose another name",
+                )
 
     def _set_variable(self, statement: SetupStatement) -> None:
-        query, macro_names = "", list_defined_names(self._script.setup_statements, "macro")
-        if is_file_variable(statement):
-            if "delta_scan" in list_names(statement.body) - macro_names:
-                raise UnsupportedQueryError(
-                    "delta_scan in SET VARIABLE",
-                    "only a job's tasks read Delta tables",
-                    "write the value as a subquery of the main query",
-                )
+        """The client evaluates the value, unless DuckDB's binder finds a table or a variable of the job in it."""
+        if fold_case(statement.name) in self._variable_names:
+            check_reassignment(list(map(self._dependencies.find_references, self._definitions)))
+        self._variable_names.add(fold_case(statement.name))
+        references = self._dependencies.list_references([statement], self._definitions)
+        query, sql = "", statement.sql
+        if references[0].has_from:
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
-            path_names = PATH_FUNCTION_NAMES - macro_names
+            path_names = PATH_FUNCTION_NAMES - list_defined_names(self._definitions, "macro")
             replacer = replace(self._replacer, record_paths=self._sources.record_paths, path_function_names=path_names)
             query = replacer.replace_readers(f"SELECT {statement.body}")
+            sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
+        self._variables.check_resolved(sql)
+        if (self._has_tables or any(item.has_from for item in references)) and self._needs_job(statement, sql):
+            self._set_table_variable(statement)
+            return
+        macro_names = list_defined_names(self._definitions, "macro")
+        check_client_variable(statement, references, self._replacer.view_names, macro_names, self._script.functions)
+        if query:
+            self._has_file_variable = True
             self._sources.check_variable_inputs(query, self._script)
         self._sources.set_variable(statement, self._script.functions, query)
+        self._variables.remove_variable(statement.name)
+        self._replacer.discard_query_calls()
+
+    def _needs_job(self, statement: SetupStatement, sql: str) -> bool:
+        """sql is statement with replaced readers."""
+        try:
+            scans = find_plan_scans(sql, self._binder, self._variables.format_disabling_statement())
+        except PlanningError:
+            if not self._has_tables:
+                raise
+            return True  # An error that a variable of the job has not caused recurs in _set_table_variable.
+        check_variable_scans(statement, scans)
+        return not all(name.startswith(f"memory.main.{SOURCE_TABLE_PREFIX}") for name in scans.table_names)
+
+    def _set_table_variable(self, statement: SetupStatement) -> None:
+        with _name_statement(statement.label):
+            if "getvariable" in list_defined_names(self._script.setup_statements, "macro"):
+                raise UnsupportedQueryError(
+                    "A macro named getvariable", "it would hide the variables that the job computes", "rename it"
+                )
+            query = self._replacer.replace_readers(f"SELECT {statement.body}")
+            query_index = self._bind_table_query(statement, query)
+            self._variables.set_variable(statement.name, self._binder.describe_query(query)[0][1], query_index)
 
     def _bind_table_query(self, statement: SetupStatement, query: str) -> int:
         output = Script((), query, "", ParquetOptions())
         self._table_queries += self._bind_queries([output], [statement.label], statement.kind == "table")
         return len(self._table_queries) - 1
 
+    def _list_pending_outputs(self, statement_count: int) -> list[Script]:
+        """Returns the unbound outputs that at most statement_count statements precede."""
+        return [o for o in self._script.outputs[len(self._queries) :] if len(o.setup_statements) <= statement_count]
+
     def _bind_outputs(self, statement_count: int) -> None:
-        """Binds the remaining outputs that at most statement_count statements precede."""
-        outputs = [o for o in self._script.outputs[len(self._queries) :] if len(o.setup_statements) <= statement_count]
+        outputs = self._list_pending_outputs(statement_count)
         labels = [f"COPY (line {output.line_number})" if self._has_tables else "" for output in outputs]
         with _name_statement(" or ".join(filter(None, labels))):
             outputs = [msgspec.structs.replace(o, query=self._replacer.replace_readers(o.query)) for o in outputs]
@@ -211,7 +267,10 @@ class _ScriptBinder:
         binder, sources, queries = self._binder, self._sources.sources, [output.query for output in outputs]
         self._replacer.check_calls_unchanged()
         bind_steps = [partial(binder.describe_query, query) for query in queries]
-        self._variables.choose_types(queries, (item.sql for item in self._definitions))
+        if self._variables.has_variables:
+            for query in queries:
+                self._variables.check_resolved(query)
+            self._variables.choose_types(queries, self._dependencies.list_references(queries, self._definitions))
         functions = self._script.functions
         check_bind_time_arguments(binder.connection, functions, [self._replacer.check_calls_unchanged, *bind_steps])
         self._replacer.discard_query_calls()
@@ -255,7 +314,6 @@ def _name_statement(label: str) -> Iterator[None]:
         try:
             yield
         except PlanningError as error:
-            error.args = (MACRO_PREFIX_PATTERN.sub("", str(error)),)
             if label:
                 check_constant_use(error)
             raise
@@ -282,7 +340,7 @@ def _bind_query(
             detections.append("\nIf the first line of a CSV file is a row, pass header = false.")
         raise PlanningError(f"{error}{''.join(detections)}") if detections else error from None
     # As in COPY, a subquery renames duplicate columns.
-    column_names = tuple(MACRO_PREFIX_PATTERN.sub("", name) for name, _ in binder.describe_query(f"FROM ({query}\n)"))
+    column_names = tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)"))
     csv_sources = {name: source for name, source in sources.items() if source.casts_text}
     casts = find_reader_casts(query, csv_sources, binder, cast_bounds)
     return BoundQuery(plan, column_names, casts, find_read_columns(query, sources, binder), large_integer_indexes)
@@ -296,6 +354,7 @@ class SessionBinder:
         self._resolve = resolve
         self._statements: list[SetupStatement] = []
         self._table_names: dict[ReaderCall, str] = {}
+        self._dependencies = Dependencies(binder)
 
     def add_statement(self, statement: SetupStatement) -> None:
         replacer = _build_replacer(self._binder, self._statements, self._update_table)
@@ -306,10 +365,17 @@ class SessionBinder:
         self._binder.run_statement(sql)
         self._statements.append(statement)
 
+    def is_unrepeatable_variable(self, statement: SetupStatement) -> bool:
+        """Whether evaluating the SET VARIABLE statement again could give another value."""
+        return any(
+            self._dependencies.find_references(item).has_from or list_names(item.body) & _UNREPEATABLE_NAMES
+            for item in (statement, *self._dependencies.list_used_definitions([statement], self._statements))
+        )
+
     def describe_query(self, query: str) -> list[tuple[str, str]]:
         replacer = _build_replacer(self._binder, self._statements, self._update_table)
-        used = list_used_definitions(SetupStatement(kind="view", name="", sql="", body=query), self._statements)
-        for statement in filter(used.__contains__, self._statements):  # Their paths and files may have changed.
+        # The paths and files of these may have changed.
+        for statement in self._dependencies.list_used_definitions([query], self._statements):
             self._binder.run_statement(format_redefinition(replacer.replace_in_statement(statement)))
         return self._binder.describe_query(replacer.replace_readers(query))
 
@@ -329,10 +395,13 @@ def list_reader_calls(script: Script, connection: duckdb.DuckDBPyConnection) -> 
 
     binder = Binder(connection)
     binder.create_private_catalog()
-    replacer = _build_replacer(binder, script.setup_statements, record_call)
-    for statement in _remove_unused_views(script).setup_statements:
+    dependencies = Dependencies(binder)
+    with suppress(PlanningError):
+        script = _remove_unused_views(script, dependencies)
+    for index, statement in enumerate(script.setup_statements):
+        replacer = _build_replacer(binder, script.setup_statements[:index], record_call)
         with suppress(PlanningError):
-            if is_file_variable(statement):
+            if statement.kind == "variable" and dependencies.find_references(statement).has_from:
                 replacer.replace_readers(f"SELECT {statement.body}")
             elif statement.kind in ("table", "insert"):
                 replacer.replace_readers(statement.body or "SELECT 1")
@@ -340,22 +409,29 @@ def list_reader_calls(script: Script, connection: duckdb.DuckDBPyConnection) -> 
                 binder.run_statement(replacer.replace_in_statement(statement))
     for output in script.outputs:
         with suppress(PlanningError):
-            replacer.replace_readers(output.query)
+            _build_replacer(binder, output.setup_statements, record_call).replace_readers(output.query)
     return calls
 
 
 def _build_replacer(
     binder: Binder, statements: Sequence[SetupStatement], create_table: Callable[[ReaderCall], str]
 ) -> ReaderReplacer:
-    macro_names, view_names = list_defined_names(statements, "macro"), list_defined_names(statements, "view", "table")
-    query_names = DYNAMIC_QUERY_NAMES - macro_names
-    return ReaderReplacer(
-        binder, READER_FORMATS.keys() - macro_names, create_table, view_names, query_function_names=query_names
+    return _limit_names(ReaderReplacer(binder, (), create_table, ()), statements)
+
+
+def _limit_names(replacer: ReaderReplacer, statements: Sequence[SetupStatement]) -> ReaderReplacer:
+    """Returns a replacer for which only the names that statements create hide a file or a reader."""
+    macro_names = list_defined_names(statements, "macro")
+    return replace(
+        replacer,
+        reader_names=READER_FORMATS.keys() - macro_names,
+        view_names=list_defined_names(statements, "view", "table"),
+        query_function_names=DYNAMIC_QUERY_NAMES - macro_names,
     )
 
 
-def _remove_unused_views(script: Script) -> Script:
-    unused = list_unused_views(script.setup_statements, (output.query for output in script.outputs))
+def _remove_unused_views(script: Script, dependencies: Dependencies) -> Script:
+    unused = dependencies.list_unused_views(script.setup_statements, (output.query for output in script.outputs))
 
     def remove_views(item: Script) -> Script:
         statements = tuple(statement for statement in item.setup_statements if statement not in unused)
@@ -366,50 +442,13 @@ def _remove_unused_views(script: Script) -> Script:
     return remove_views(script)
 
 
-def _check_variables(statements: Sequence[SetupStatement]) -> None:
-    """A variable is evaluated at once, but here views and macros read empty tables, at paths that are already fixed."""
-    variable_names: set[str] = set()
-    for index, statement in enumerate(statements):
-        if statement.kind != "variable":
-            continue
-        if any("from" in list_names(used.body) for used in list_used_definitions(statement, statements[:index])):
-            raise refuse_reading_variable()
-        definitions = (item.body for item in statements[:index] if item.kind in ("view", "macro"))
-        if fold_case(statement.name) in variable_names and any("getvariable" in body.lower() for body in definitions):
-            raise UnsupportedQueryError(
-                "Setting a variable twice", "an earlier view or macro may have used its first value", "rename one"
-            )
-        variable_names.add(fold_case(statement.name))
-
-
-def _check_try_in_variables(script: Script) -> None:
-    """Only tasks can limit the errors of a Python function that TRY suppresses."""
-    function_names = {fold_case(function.name) for function in script.functions}
-    for index, statement in enumerate(script.setup_statements):
-        if function_names and statement.kind == "variable":
-            statements = statement, *list_used_definitions(statement, script.setup_statements[:index])
-            names = {name for used in statements for name in list_names(used.body)}
-            if "try" in names and names & function_names:
-                raise UnsupportedQueryError(
-                    f"TRY with a Python function in SET VARIABLE {statement.name}",
-                    "it would turn a missing model into NULL",
-                    "write the value as a subquery of the main query",
-                )
-
-
 def has_file_variable(script: Script) -> bool:
-    """Whether a SET VARIABLE statement may read files. They are in no listing of the job."""
-    return any(map(is_file_variable, defer_table_variables(script).setup_statements))
-
-
-def is_unrepeatable_variable(statement: SetupStatement, earlier_statements: Sequence[SetupStatement]) -> bool:
-    """Whether evaluating the SET VARIABLE statement again could give another value."""
-    statements = [statement, *list_used_definitions(statement, earlier_statements)]
-    return any(list_names(used.body) & (TABLE_KEYWORDS | _UNREPEATABLE_NAMES) for used in statements)
-
-
-def _is_unrepeatable(script: Script) -> bool:
-    return has_file_variable(script) or bool(_list_script_names(script) & _UNREPEATABLE_NAMES)
+    """Whether the client may read files for a SET VARIABLE statement. They are in no listing of the job."""
+    if not (variables := [statement for statement in script.setup_statements if statement.kind == "variable"]):
+        return False
+    with borrow_database() as connection:
+        dependencies = Dependencies(Binder(connection))
+        return any(may_read_files(dependencies.find_references(statement)) for statement in variables)
 
 
 def _list_script_names(script: Script) -> set[str]:

@@ -1,20 +1,19 @@
 """Keeps an empty table in the binder's catalog for each table of a script, and tracks the queries that fill it."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
-from partita.binding.definitions import list_names
-from partita.binding.table_variables import MACRO_PREFIX_PATTERN
-from partita.duckdb_adapter.binder import LOCATION_FIELDS, Binder, remove_fields
+from partita.duckdb_adapter.binder import LOCATION_FIELDS, Binder, find_expressions, remove_fields
 from partita.duckdb_adapter.bound_query import BoundQuery, TableKey
 from partita.duckdb_adapter.json_usage import JsonOrigins
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.table_statements import get_table_prefix, parse_insert, split_values
-from partita.duckdb_adapter.tokens import TABLE_KEYWORDS, tokenize
+from partita.duckdb_adapter.types import Json
 from partita.ir.quoting import quote_identifier
-from partita.model.errors import PlanningError
+from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.identifiers import fold_case
 from partita.model.plan import Column, Source
+from partita.model.table import HIDDEN_COLUMN_PREFIX
 
 QueryBinder = Callable[[str], int]
 """Binds a query whose readers are replaced, and returns its index in BoundScript.table_queries."""
@@ -23,7 +22,8 @@ QueryBinder = Callable[[str], int]
 @dataclass(frozen=True)
 class _Table:
     columns: tuple[Column, ...]
-    defaults: Mapping[str, str]
+    defaults: Mapping[str, Json] = field(default_factory=dict)
+    """The syntax tree of each DEFAULT, by the name of its column."""
     query_indexes: tuple[int, ...] = ()
     """The table holds the rows of these queries, in this order."""
 
@@ -59,62 +59,91 @@ class ScriptTables:
         }
 
     def create_table(self, statement: SetupStatement, bind_query: QueryBinder) -> None:
-        words = [token.word for token in tokenize(statement.sql) if token.kind != "comment"]
-        name_index = words.index("TABLE") + 1
-        is_temporary = not {"TEMP", "TEMPORARY"}.isdisjoint(words[:name_index])
-        key = ("temp" if is_temporary else "memory", fold_case(statement.name))
-        if words[name_index : name_index + 2] == ["IF", "NOT"] and self._has_entry(key):
+        key = statement.key
+        if statement.is_conditional and key in self._binder.list_table_keys():
             return
         if not statement.body:
+            (plan,) = self._binder.serialize_plan(statement.sql)["plans"]
+            defaults = _read_defaults(plan["info"])
             self._binder.run_statement(statement.sql)
-            self._tables[key] = self._read_table(key)
+            self._tables[key] = _Table(self._describe_columns(key), defaults)
             return
         query = self._replace_readers(statement.body)
         query_index = bind_query(query)  # The query may read the table that it replaces.
         self._binder.run_statement(f"{get_table_prefix(statement.sql)} ({query}\n) WITH NO DATA")
-        for column in self._read_table(key).columns:
-            if (name := MACRO_PREFIX_PATTERN.sub("", column.name)) != column.name:
-                names = f"{quote_identifier(column.name)} TO {quote_identifier(name)}"
-                self._binder.run_statement(f"ALTER TABLE {_format_name(key)} RENAME {names}")
-        self._tables[key] = replace(self._read_table(key), query_indexes=(query_index,))
+        self._tables[key] = _Table(self._describe_columns(key), query_indexes=(query_index,))
 
     def insert_rows(self, statement: SetupStatement, bind_query: QueryBinder) -> None:
         insert = parse_insert(statement.sql)
-        keys = ((catalog, fold_case(insert.table_name)) for catalog in ("temp", "memory"))
-        if (key := next(filter(self._tables.__contains__, keys), None)) is None:
-            raise PlanningError(f"INSERT names {insert.table_name}, which is not a table that the script has created")
-        table = self._tables[key]
-        values = split_values(insert.query)
-        query = "" if values else self._replace_readers(insert.add_ctes(insert.query))
+        table = self._tables[key := self._find_target(insert.table_name)]
+        rows = _get_values(self._binder.parse_query(insert.query))
+        if rows and insert.is_by_name:
+            raise PlanningError("INSERT BY NAME needs a query with column names, not VALUES")
+        query = "" if rows else self._replace_readers(insert.add_ctes(insert.query))
         results = self._binder.describe_query(query) if query else []
         names = [name for name, _ in results] if insert.is_by_name else insert.column_names
         columns = _select_columns(table, names or [column.name for column in table.columns], insert.table_name)
-        if counts := {len(row) for row in (values[0] if values else [results])} - {len(columns)}:
+        if counts := (set(map(len, rows)) or {len(results)}) - {len(columns)}:
             raise PlanningError(f"INSERT has {min(counts)} values for {len(columns)} columns of {insert.table_name}")
-        if values:
-            query = self._replace_readers(insert.add_ctes(_format_values(*values, columns, table.defaults)))
+        if rows:
+            query = self._replace_readers(insert.add_ctes(self._cast_values(insert.query, rows, table, columns)))
         elif len(columns) == len(table.columns) and [name for _, name in results] != [item.type for item in columns]:
             query = self._cast_results(query, columns)
-        items = (
-            f"CAST({f'#{columns.index(c) + 1}' if c in columns else table.defaults[c.name]} AS {c.type})"
-            f" AS {quote_identifier(c.name)}"
-            for c in table.columns
-        )
-        query_index = bind_query(f"SELECT {', '.join(items)} FROM ({query}\n)")
+        query_index = bind_query(self._format_table_rows(query, table, columns))
         self._tables[key] = replace(table, query_indexes=(*table.query_indexes, query_index))
 
     def drop_entry(self, statement: SetupStatement) -> None:
         self._binder.run_statement(statement.sql)
-        self._tables = {key: table for key, table in self._tables.items() if self._has_entry(key)}
+        keys = self._binder.list_table_keys()
+        self._tables = {key: table for key, table in self._tables.items() if key in keys}
 
-    def _has_entry(self, key: TableKey) -> bool:
-        rows = self._binder.run_statement("SELECT table_catalog, table_name FROM system.information_schema.tables")
-        return key in {(catalog, fold_case(name)) for catalog, name in rows}
+    def _find_target(self, name: str) -> TableKey:
+        """Resolves name as DuckDB does: a temporary table or view hides any other."""
+        key = "temp", fold_case(name)
+        if key not in self._tables and key not in self._binder.list_table_keys():
+            key = "memory", fold_case(name)
+        if key not in self._tables:
+            raise PlanningError(f"INSERT names {name}, which is a view, or not a table that the script has created")
+        return key
 
-    def _read_table(self, key: TableKey) -> _Table:
-        rows = self._binder.run_statement(f"DESCRIBE {_format_name(key)}")
-        columns = tuple(Column(*item) for item in self._binder.describe_query(f"FROM {_format_name(key)}"))
-        return _Table(columns, {name: default or "NULL" for name, _, _, _, default, _ in rows})
+    def _describe_columns(self, key: TableKey) -> tuple[Column, ...]:
+        return tuple(Column(*item) for item in self._binder.describe_query(f"FROM {_format_name(key)}"))
+
+    def _format_default(self, table: _Table, column: Column) -> str:
+        """DuckDB binds a DEFAULT where no column is visible, so the caller must do the same."""
+        return self._binder.print_expression(table.defaults[column.name]) if column.name in table.defaults else "NULL"
+
+    def _format_table_rows(self, query: str, table: _Table, columns: Sequence[Column]) -> str:
+        """Returns a query with all columns of table. query has the values of columns.
+
+        A DEFAULT such as current_date would read a column or an alias of that name, so it sees only internal names.
+        """
+        default_names = {
+            fold_case(reference["column_names"][0])
+            for reference in find_expressions(list(table.defaults.values()), "COLUMN_REF")
+        }
+        inputs = {column: f"{HIDDEN_COLUMN_PREFIX}input_{index}" for index, column in enumerate(columns)}
+        items = (
+            f"CAST(({inputs.get(column) or self._format_default(table, column)}) AS {column.type}) AS "
+            + quote_identifier(HIDDEN_COLUMN_PREFIX * (fold_case(column.name) in default_names) + column.name)
+            for column in table.columns
+        )
+        return f"SELECT {', '.join(items)} FROM ({query}\n) AS {HIDDEN_COLUMN_PREFIX}rows({', '.join(inputs.values())})"
+
+    def _cast_values(self, query: str, rows: Sequence[Sequence[Json]], table: _Table, columns: Sequence[Column]) -> str:
+        """INSERT casts each value to its column's type, whereas VALUES alone would first find a type for all rows."""
+        parts, offset, lists = [], 0, list[list[str]]()
+        for row, row_tokens in zip(rows, split_values(query), strict=True):
+            lists.append([])
+            for value, tokens, column in zip(row, row_tokens, columns, strict=True):
+                start, end = tokens[0].start, tokens[-1].end
+                sql = self._format_default(table, column) if value["class"] == "DEFAULT" else query[start:end]
+                parts += [query[offset:start], f" CAST(({sql}) AS {column.type})"]
+                lists[-1].append(parts[-1])
+                offset = end
+        if any(find_expressions(rows, "SUBQUERY")):
+            return " UNION ALL ".join(f"SELECT {', '.join(items)}" for items in lists)
+        return "".join([*parts, query[offset:]])
 
     def _cast_results(self, query: str, columns: Sequence[Column]) -> str:
         """Puts the casts into a plain select list, where they may reach the text of a CSV file.
@@ -152,21 +181,26 @@ def _select_columns(table: _Table, names: Sequence[str], table_name: str) -> lis
     return [columns[name] for name in folded_names]
 
 
-def _format_values(
-    rows: Sequence[Sequence[str]], clauses: str, columns: Sequence[Column], defaults: Mapping[str, str]
-) -> str:
-    """INSERT casts each value to its column's type, whereas VALUES alone would first find a type for all rows."""
-    lists = [
-        ", ".join(
-            f"CAST(({defaults[column.name] if value.upper() == 'DEFAULT' else value}) AS {column.type})"
-            for value, column in zip(row, columns, strict=True)
+def _get_values(statement: Json) -> list[list[Json]]:
+    """Returns the rows of a VALUES list without a WITH clause, or else no rows."""
+    match statement["node"]:
+        case {"cte_map": {"map": []}, "from_table": {"type": "EXPRESSION_LIST", "values": list(rows)}}:
+            return rows
+    return []
+
+
+def _read_defaults(definition: Json) -> dict[str, Json]:
+    """definition is the bound form of CREATE TABLE with a list of columns."""
+    columns = definition["columns"]["columns"]
+    if definition["constraints"]:
+        raise UnsupportedQueryError(
+            "A constraint in CREATE TABLE",
+            "tasks do not check it",
+            "remove it, and test the condition in a query, as in CASE WHEN id IS NULL THEN error('no id') ELSE id END",
         )
-        for row in rows
-    ]
-    text = "), (".join(lists)
-    if list_names(text) & {*TABLE_KEYWORDS, "select"} or MACRO_PREFIX_PATTERN.search(text):
-        return f"SELECT {' UNION ALL SELECT '.join(lists)} {clauses}"
-    return f"VALUES ({text}) {clauses}"
+    if any(column["category"] != "STANDARD" for column in columns):
+        raise UnsupportedQueryError("A generated column", "a job's tables store all columns", "compute it in a view")
+    return {column["name"]: column["expression"] for column in columns if column["expression"]}
 
 
 def _format_name(key: TableKey) -> str:

@@ -1,28 +1,28 @@
 """Binds the variables that a script computes from its tables. Their values are unknown until the job runs.
 
-Each call of getvariable for such a variable becomes a call of a macro, whose body is a placeholder of the variable's
-type. The lowering replaces the placeholder by the one row of the variable's query.
+A macro hides DuckDB's getvariable, so the binder finds each read, and the script's text stays as written. For such a
+variable, the macro expands to a placeholder of its type, which the lowering replaces by the result of its query.
 """
 
-import re
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-from msgspec.structs import replace
-
-from partita.binding.definitions import list_used_definitions
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import VARIABLE_PREFIX
-from partita.duckdb_adapter.script import Script, SetupStatement
-from partita.duckdb_adapter.tokens import tokenize
-from partita.ir.quoting import quote_string
+from partita.duckdb_adapter.references import References
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.identifiers import fold_case
 
-MACRO_PREFIX_PATTERN = re.compile(rf"{VARIABLE_PREFIX}[0-9a-f]*_(?=getvariable)")
-"""Removing it restores the text that the user wrote."""
+_TAG_PREFIX = "__partita_tag_"
+"""Followed by a variable's name, it names a second variable, whose type selects the overload of _DISPATCH_NAME."""
+_DISPATCH_NAME = "__partita_dispatch_variable"
+_PLACEHOLDER_NAME = "__partita_placeholder"
+"""An identity macro that each placeholder calls."""
+_UNRESOLVED_NAME = "__partita_unresolved_variable"
+"""The field of a struct in DuckDB's own variable, so that a read that bypasses the macro shows in the plan."""
 _WIDTH_INSENSITIVE_NAMES = frozenset(
     {"+", "-", "*", "//", "%", "abs", "least", "greatest", "min", "max", "sum", "count"}
     | {"=", "!=", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"}
@@ -34,33 +34,6 @@ _MAX_VALUES = {
     **{name: 2 ** (8 << index) - 1 for index, name in enumerate(("UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT"))},
     **dict.fromkeys(("HUGEINT", "UHUGEINT"), 2**127 - 1),
 }
-
-
-def defer_table_variables(script: Script) -> Script:
-    """Gives the kind "table_variable" to each SET of a variable that depends on a table, and renames its calls."""
-    statements, names = script.setup_statements, set[str]()
-    for index, statement in enumerate(statements):
-        if statement.kind == "variable" and any(earlier.kind == "table" for earlier in statements[:index]):
-            used = [statement, *list_used_definitions(statement, statements[:index])]
-            if any(item.kind == "table" or _rename_calls(item.body, names) != item.body for item in used):
-                names.add(fold_case(statement.name))
-    if not names:
-        return script
-
-    def convert_statement(statement: SetupStatement) -> SetupStatement:
-        is_deferred = statement.kind == "variable" and fold_case(statement.name) in names
-        sql, body = _rename_calls(statement.sql, names), _rename_calls(statement.body, names)
-        return replace(statement, kind="table_variable" if is_deferred else statement.kind, sql=sql, body=body)
-
-    def convert_script(item: Script) -> Script:
-        return replace(
-            item,
-            setup_statements=tuple(map(convert_statement, item.setup_statements)),
-            query=_rename_calls(item.query, names),
-            members=tuple(map(convert_script, item.members)),
-        )
-
-    return convert_script(script)
 
 
 def check_constant_use(error: PlanningError) -> None:
@@ -79,31 +52,67 @@ class _Variable:
     type: str
     query_index: int
 
+    @property
+    def macro_name(self) -> str:
+        return f"{VARIABLE_PREFIX}{self.query_index}"
+
 
 class TableVariables:
-    def __init__(self, binder: Binder, names: Collection[str]) -> None:
+    def __init__(self, binder: Binder) -> None:
         self._binder = binder
         self._variables: dict[str, _Variable] = {}
-        for name in names:
-            self._define_macro(name, "NULL")
+
+    @property
+    def has_variables(self) -> bool:
+        return bool(self._variables)
 
     def set_variable(self, name: str, sql_type: str, query_index: int) -> None:
         """query_index identifies the query of its value among BoundScript.table_queries."""
         variable = self._variables[fold_case(name)] = _Variable(name, sql_type, query_index)
+        self._binder.run_statement(f"CREATE OR REPLACE MACRO {_PLACEHOLDER_NAME}(value) AS value")
         self._define_placeholder(variable, sql_type)
+        # Any other variable has a NULL tag, for which DuckDB prefers INTEGER to a struct.
+        overloads = "".join(
+            f", (tag STRUCT({item.macro_name} BOOLEAN), value) AS {item.macro_name}()"
+            for item in self._variables.values()
+        )
+        self._binder.run_statement(
+            f"SET VARIABLE {quote_identifier(name)} = {{{_UNRESOLVED_NAME}: true}};"
+            f"SET VARIABLE {quote_identifier(_TAG_PREFIX + name)} = {{{variable.macro_name}: true}};"
+            f"CREATE OR REPLACE MACRO {_DISPATCH_NAME}(tag INTEGER, value) AS value{overloads};"
+            f"CREATE OR REPLACE MACRO getvariable(variable_name) AS {_DISPATCH_NAME}("
+            f"system.main.getvariable('{_TAG_PREFIX}' || variable_name), system.main.getvariable(variable_name))"
+        )
 
-    def choose_types(self, queries: Sequence[str], definitions: Iterable[str]) -> None:
-        """Types the placeholders that queries or definitions mention so that queries bind as in DuckDB.
+    def remove_variable(self, name: str) -> None:
+        """Call it after the client has given name a value."""
+        if self._variables.pop(fold_case(name), None):
+            self._binder.run_statement(f"RESET VARIABLE {quote_identifier(_TAG_PREFIX + name)}")
+
+    def format_disabling_statement(self) -> str:
+        """Returns a statement after which each read of these variables fails to bind, or "" if there are none."""
+        return f"DROP MACRO {_PLACEHOLDER_NAME}" if self._variables else ""
+
+    def check_resolved(self, sql: str) -> None:
+        """Refuses a read of one of these variables that does not call the macro getvariable."""
+        if self._variables and self._binder.plan_contains(sql, _UNRESOLVED_NAME):
+            raise UnsupportedQueryError(
+                "Reading a variable from a table as $name or through the catalog system",
+                "its value is unknown until the job runs",
+                "write getvariable('name')",
+            )
+
+    def choose_types(self, queries: Sequence[str], references: Sequence[References]) -> None:
+        """Types the placeholders so that queries bind as in DuckDB. references include those of their definitions.
 
         DuckDB types an integer or string variable as a literal, so result types can depend on its value. An integer
         is then narrowed to the widest type whose values all give the result types of a small value, and the job fails
         if it does not fit.
         """
-        texts = [*queries, *definitions]
         variables = [
             item
             for item in self._variables.values()
-            if item.type in (*_MAX_VALUES, "VARCHAR") and any(_format_macro_name(item.name) in text for text in texts)
+            if item.type in (*_MAX_VALUES, "VARCHAR") and any(user.may_read_variable(item.name) for user in references)
         ]
         if not variables:
             return
@@ -137,9 +146,9 @@ class TableVariables:
     def _describe_with_values(self, values: Mapping[_Variable, int], queries: Sequence[str]) -> object:
         for text in ("1", "day"):  # The binder parses the unit of date_trunc.
             for item, value in values.items():
-                name, literal = _format_macro_name(item.name), text if item.type == "VARCHAR" else value
+                name, literal = item.macro_name, text if item.type == "VARCHAR" else value
                 self._binder.run_statement(f"SET VARIABLE {name} = CAST('{literal}' AS {item.type})")
-                self._define_macro(item.name, f"getvariable('{name}')")
+                self._define_macro(item, f"system.main.getvariable('{name}')")
             with suppress(PlanningError):
                 return self._list_types(queries)
         return None
@@ -155,10 +164,10 @@ class TableVariables:
     def _define_placeholder(self, variable: _Variable, sql_type: str) -> None:
         """The cast to BIT fails if the binder evaluates it."""
         value = f"CAST(CAST('{VARIABLE_PREFIX}{variable.query_index}' AS BIT) AS {variable.type})"
-        self._define_macro(variable.name, f"CAST({value} AS {sql_type})")
+        self._define_macro(variable, f"{_PLACEHOLDER_NAME}(CAST({value} AS {sql_type}))")
 
-    def _define_macro(self, name: str, body: str) -> None:
-        self._binder.run_statement(f"CREATE OR REPLACE MACRO {_format_macro_name(name)}(name) AS {body}")
+    def _define_macro(self, variable: _Variable, body: str) -> None:
+        self._binder.run_statement(f"CREATE OR REPLACE MACRO {variable.macro_name}() AS {body}")
 
 
 def _list_argument_types(node: Any, is_in_try: bool = False) -> Iterator[object]:
@@ -201,24 +210,3 @@ def _get_type(expression: Any, is_exact: bool) -> object:
     if is_exact or sql_type.get("id") not in (*_MAX_VALUES, "DECIMAL"):
         return sql_type
     return sql_type["id"] == "DECIMAL" and ("DECIMAL", sql_type["type_info"].get("scale", 0))
-
-
-def _format_macro_name(variable_name: str) -> str:
-    return f"{VARIABLE_PREFIX}{fold_case(variable_name).encode().hex()}_getvariable"
-
-
-def _rename_calls(text: str, names: Collection[str]) -> str:
-    tokens = [token for token in tokenize(text) if token.kind != "comment"] if names else []
-    for index, token in reversed(list(enumerate(tokens))):
-        call = [item.text for item in tokens[index + 1 : index + 4]]
-        is_call = token.is_name and fold_case(token.name) == "getvariable" and call[:1] == ["("]
-        is_plain = is_call and call[1].startswith("'") and call[2] == ")" and tokens[index - 1].text != "."
-        if (is_call and not is_plain) or (token.kind == "string_const" and "getvariable(" in token.text.lower()):
-            raise UnsupportedQueryError(
-                "This form of getvariable in a script that sets a variable from a table",
-                "the variable that it reads must be known before the job runs",
-                "write getvariable('name') outside any string",
-            )
-        if is_plain and (name := fold_case(call[1][1:-1].replace("''", "'"))) in names:
-            text = text[: token.start] + _format_macro_name(name) + text[token.end :]
-    return text

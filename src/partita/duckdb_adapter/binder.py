@@ -11,12 +11,14 @@ import duckdb
 from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.error_texts import remove_traceback
 from partita.duckdb_adapter.samples import open_sample
+from partita.duckdb_adapter.tokens import check_unicode_spaces
 from partita.duckdb_adapter.types import Json, read_type
 from partita.ir.engine import SampleRange
 from partita.ir.expressions import AggregateCall, find_attributes
 from partita.ir.quoting import format_empty_relation, quote_string
 from partita.ir.types import DataType
 from partita.model.errors import PlanningError, UnsupportedQueryError
+from partita.model.identifiers import fold_case
 from partita.model.plan import Column, Source
 
 LOCATION_FIELDS = ("query_location", "query_location_length")
@@ -46,6 +48,10 @@ class Binder:
     def evaluate_expression(self, sql: str) -> Any:
         return self.run_statement(f"SELECT {sql}")[0][0]
 
+    def evaluate_argument(self, sql: str) -> Any:
+        """Evaluates sql as a table function's argument, where DuckDB rejects a subquery over an empty table."""
+        return self.run_statement(f"FROM system.main.repeat(({sql}), 1)")[0][0]
+
     def open_sample(
         self, source: Source, columns: Sequence[Column], ranges: Sequence[SampleRange]
     ) -> AbstractContextManager[str]:
@@ -54,6 +60,7 @@ class Binder:
     def parse_query(self, sql: str) -> Json:
         """Returns the syntax tree of a SELECT."""
         statement: Json = self._serialize(f"json_serialize_sql({quote_string(sql)})")["statements"][0]
+        check_unicode_spaces(sql, self.connection)
         return statement
 
     def parses_to(self, sql: str, statement: Json) -> bool:
@@ -90,6 +97,23 @@ class Binder:
         plan = self.bind_query(sql)
         assert isinstance(plan, bound.Projection)
         return plan
+
+    def plan_contains(self, sql: str, text: str) -> bool:
+        """Whether text occurs in the serialized plan of sql, or in the error of its binding."""
+        plan = f"json_serialize_plan({quote_string(sql)}, optimize := false)"
+        return bool(self.evaluate_expression(f"system.main.contains({plan}::VARCHAR, {quote_string(text)})"))
+
+    def list_table_keys(self) -> set[tuple[str, str]]:
+        """Returns the catalog and the lower-case name of each table and view."""
+        rows = self.run_statement("SELECT table_catalog, table_name FROM system.information_schema.tables")
+        return {(catalog, fold_case(name)) for catalog, name in rows}
+
+    def list_macro_keys(self) -> set[tuple[str, str]]:
+        """Like list_table_keys."""
+        rows = self.run_statement(
+            "SELECT database_name, function_name FROM system.duckdb_functions() WHERE NOT internal"
+        )
+        return {(catalog, fold_case(name)) for catalog, name in rows}
 
     def serialize_plan(self, sql: str) -> Json:
         return self._serialize(f"json_serialize_plan({quote_string(sql)}, optimize := false)")

@@ -12,10 +12,19 @@ from partita.duckdb_adapter.copy_options import parse_copy_options, parse_output
 from partita.duckdb_adapter.copy_targets import find_common_directory
 from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.table_statements import find_insert_index, find_table_query, parse_insert
-from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tokens, strip_parentheses, tokenize
+from partita.duckdb_adapter.tokens import (
+    Token,
+    check_unicode_spaces,
+    find_token,
+    get_text,
+    split_tokens,
+    strip_parentheses,
+    tokenize,
+)
 from partita.duckdb_adapter.variables import substitute_variables
 from partita.model.errors import PlanningError, UnsupportedQueryError, UsageError
 from partita.model.functions import PythonFunction
+from partita.model.identifiers import fold_case
 from partita.model.plan import ParquetOptions
 from partita.model.record import Record
 
@@ -35,8 +44,7 @@ _TRANSACTION = re.compile(r"(BEGIN|START)( TRANSACTION| WORK)?( READ WRITE)?|(CO
 
 
 class SetupStatement(Record, frozen=True):
-    kind: Literal["setting", "variable", "table_variable", "macro", "view", "table", "insert", "drop"]
-    """Only the binding tells a "table_variable", which the job computes from its tables, from a "variable"."""
+    kind: Literal["setting", "variable", "macro", "view", "table", "insert", "drop"]
     name: str
     """Unquoted, in the case in which it was written."""
     sql: str
@@ -44,6 +52,14 @@ class SetupStatement(Record, frozen=True):
     body: str
     """The value of a setting or variable, a query, or the text after a macro's name (parameters first)."""
     line_number: int = 0
+    is_temporary: bool = False
+    is_conditional: bool = False
+    """CREATE has IF NOT EXISTS."""
+
+    @property
+    def key(self) -> tuple[str, str]:
+        """The catalog and the lower-case name of the entry that a CREATE statement adds."""
+        return "temp" if self.is_temporary else "memory", fold_case(self.name)
 
     @property
     def label(self) -> str:
@@ -120,6 +136,7 @@ def _split_statements(text: str) -> list[list[Token]]:
     try:
         with borrow_database() as connection:
             statements = connection.extract_statements(text)
+            check_unicode_spaces(text, connection)
     except duckdb.Error as error:
         raise PlanningError(str(error)) from error
     if any(statement.named_parameters for statement in statements):
@@ -158,7 +175,8 @@ def _parse_statement(text: str, tokens: Sequence[Token]) -> SetupStatement:
         return SetupStatement("setting", "TimeZone", sql, get_text(text, tokens[3:]))
     kind_index = next(index for index, token in enumerate(tokens) if token.word not in _CREATE_MODIFIERS)
     if tokens[0].word == "CREATE" and tokens[kind_index].word in ("MACRO", "FUNCTION", "VIEW", "TABLE"):
-        return _parse_definition(text, sql, tokens[kind_index:])
+        is_temporary = tokens[kind_index - 1].word in ("TEMP", "TEMPORARY")
+        return replace(_parse_definition(text, sql, tokens[kind_index:]), is_temporary=is_temporary)
     if find_insert_index(tokens) is not None:
         insert = parse_insert(sql)
         return SetupStatement("insert", insert.table_name, sql, insert.add_ctes(insert.query))
@@ -185,17 +203,18 @@ def format_redefinition(sql: str) -> str:
 
 def _parse_definition(text: str, sql: str, tokens: Sequence[Token]) -> SetupStatement:
     """Parses tokens that start at MACRO, FUNCTION, VIEW or TABLE."""
-    name_index = 4 if [token.word for token in tokens[1:4]] == ["IF", "NOT", "EXISTS"] else 1
-    name_token, *definition = tokens[name_index:]
+    is_conditional = [token.word for token in tokens[1:4]] == ["IF", "NOT", "EXISTS"]
+    name_token, *definition = tokens[4 if is_conditional else 1 :]
     if definition[0].text == ".":
         raise UnsupportedQueryError(f"A schema name in CREATE {tokens[0].word}", "a job has one schema", "omit it")
+    statement = SetupStatement("macro", name_token.name, sql, get_text(text, definition), is_conditional=is_conditional)
     if tokens[0].word == "TABLE":
-        return SetupStatement("table", name_token.name, sql, find_table_query(text, definition))
+        return replace(statement, kind="table", body=find_table_query(text, definition))
     if tokens[0].word != "VIEW":
-        return SetupStatement("macro", name_token.name, sql, get_text(text, definition))
+        return statement
     as_index = find_token(definition, "AS")
     assert as_index is not None
-    return SetupStatement("view", name_token.name, sql, get_text(text, definition[as_index + 1 :]))
+    return replace(statement, kind="view", body=get_text(text, definition[as_index + 1 :]))
 
 
 def _parse_copy(text: str, tokens: Sequence[Token], setup_statements: tuple[SetupStatement, ...]) -> Script:

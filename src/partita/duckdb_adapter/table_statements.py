@@ -7,7 +7,6 @@ from partita.duckdb_adapter.tokens import Token, find_token, get_text, split_tok
 from partita.model.errors import UnsupportedQueryError
 
 _QUERY_WORDS = ("SELECT", "FROM", "VALUES", "WITH", "TABLE", "PIVOT", "UNPIVOT", "(")
-_CONSTRAINT_WORDS = ("PRIMARY", "UNIQUE", "CHECK", "REFERENCES", "FOREIGN", "CONSTRAINT")
 
 
 @dataclass(frozen=True)
@@ -28,8 +27,6 @@ class Insert:
 def find_table_query(text: str, tokens: Sequence[Token]) -> str:
     """Returns the query of CREATE TABLE, or "" if it creates an empty table. tokens follow the table's name."""
     if (as_index := find_token(tokens, "AS")) is None:
-        for column in split_tokens(strip_parentheses(tokens), ","):
-            _check_column(column)
         return ""
     query = tokens[as_index + 1 :]
     if [token.word for token in query[-3:]] == ["WITH", "NO", "DATA"]:
@@ -82,29 +79,13 @@ def parse_insert(sql: str) -> Insert:
     return Insert(tokens[2].name, names, is_by_name, get_text(sql, tokens[index:]), ctes)
 
 
-def split_values(query: str) -> tuple[list[list[str]], str] | None:
-    """Returns the SQL of each value of each row and the clauses after them, or None unless query is a VALUES list."""
-    tokens = _list_tokens(query)
-    if find_token(tokens, "UNION", "EXCEPT", "INTERSECT") is not None:
-        return None
-    end = find_token(tokens, "ORDER", "LIMIT", "OFFSET", "FETCH") or len(tokens)
-    if tokens[0].text == "(" and (inner := split_values(get_text(query, tokens[1 : end - 1]))):
-        return inner[0], f"{inner[1]} {get_text(query, tokens[end:])}"
-    if tokens[0].word != "VALUES":
-        return None
-    rows = (split_tokens(strip_parentheses(row), ",") for row in split_tokens(tokens[1:end], ","))
-    return [[get_text(query, value) for value in row] for row in rows], get_text(query, tokens[end:])
-
-
-def _check_column(tokens: Sequence[Token]) -> None:
-    if find_token(tokens, *_CONSTRAINT_WORDS) is not None or find_token(tokens, "NOT") is not None:
-        raise UnsupportedQueryError(
-            "A constraint in CREATE TABLE",
-            "tasks do not check it",
-            "remove it, and test the condition in a query, as in CASE WHEN id IS NULL THEN error('no id') ELSE id END",
-        )
-    if find_token(tokens, "AS") is not None:
-        raise UnsupportedQueryError("A generated column", "a job's tables store all columns", "compute it in a view")
+def split_values(query: str) -> list[list[list[Token]]]:
+    """Returns the tokens of each value of each row. query is a VALUES list, with any parentheses and clauses."""
+    tokens: Sequence[Token] = _list_tokens(query)
+    while tokens[0].text == "(":
+        tokens = tokens[1 : find_token(tokens, ")")]
+    end = find_token(tokens, "ORDER", "LIMIT", "OFFSET", "FETCH")
+    return [split_tokens(strip_parentheses(row), ",") for row in split_tokens(tokens[1:end], ",")]
 
 
 def _list_tokens(sql: str) -> list[Token]:

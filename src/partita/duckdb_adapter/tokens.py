@@ -1,5 +1,6 @@
 """DuckDB's tokenizer, with character offsets and helpers for cutting token sequences."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache
@@ -7,7 +8,10 @@ from functools import cache
 import duckdb
 
 from partita.ir.quoting import unquote_identifier
+from partita.model.errors import PlanningError
 
+UNICODE_SPACE = re.compile("[\u00a0\u2000-\u200b\u202f\u205f\u2060\u3000\ufeff]")
+"""DuckDB's parser replaces these by spaces outside quotes. Its tokenizer does not."""
 _OPENING_BRACKETS = ("(", "[", "{")
 _CLOSING_BRACKETS = (")", "]", "}")
 TABLE_KEYWORDS = frozenset(
@@ -38,22 +42,50 @@ class Token:
 
     @property
     def name(self) -> str:
-        """The identifier without its quotes."""
+        """The identifier without its quotes. A string can name a table, a view or a macro."""
+        if self.text.startswith("'"):
+            return self.text[1:-1].replace("''", "'")
         return unquote_identifier(self.text)
 
 
 def tokenize(text: str) -> list[Token]:
-    """Returns all tokens, comments included. Only whitespace lies between them."""
-    encoded_text = text.encode()
-    raw_tokens = duckdb.tokenize(text)
+    """Returns all tokens, comments included. Only whitespace, which includes UNICODE_SPACE, lies between them."""
+    spaced_text = UNICODE_SPACE.sub(lambda match: " " * len(match[0].encode()), text)
+    encoded_text, spaced_bytes = text.encode(), spaced_text.encode()
+    raw_tokens = duckdb.tokenize(spaced_text)
     byte_offsets = [offset for offset, _ in raw_tokens] + [len(encoded_text)]
     start = len(encoded_text[: byte_offsets[0]].decode())
     tokens = []
     for (byte_start, kind), byte_end in zip(raw_tokens, byte_offsets[1:], strict=True):
-        token_text = encoded_text[byte_start:byte_end].decode()
-        tokens.append(Token(kind.name, token_text.rstrip(), start))
-        start += len(token_text)
+        token_end = byte_start + len(spaced_bytes[byte_start:byte_end].rstrip())
+        tokens.append(Token(kind.name, encoded_text[byte_start:token_end].decode(), start))
+        start += len(encoded_text[byte_start:byte_end].decode())
     return tokens
+
+
+def check_unicode_spaces(text: str, connection: duckdb.DuckDBPyConnection) -> None:
+    """Raises unless DuckDB's parser replaces each UNICODE_SPACE between the tokens of text, and none inside one.
+
+    The parser finds quotes in a separate pass, which knows neither block comments nor escapes.
+    """
+    if not (match := UNICODE_SPACE.search(text)):
+        return
+    try:
+        parsed_text = "".join(statement.query for statement in connection.extract_statements(f"{text}\n"))
+    except duckdb.Error as error:
+        raise PlanningError(str(error)) from error
+    parsed_tokens = tokenize(parsed_text)
+    texts, parsed_texts = (
+        [token.text for token in tokens if token.kind != "comment" and token.text != ";"]
+        for tokens in (tokenize(text), parsed_tokens)
+    )
+    starts, ends = [token.start for token in parsed_tokens], [0, *(token.end for token in parsed_tokens)]
+    if texts != parsed_texts or any(UNICODE_SPACE.search(parsed_text, *gap) for gap in zip(ends, starts, strict=False)):
+        raise PlanningError(
+            f"the SQL contains the Unicode space U+{ord(match[0]):04X}, which DuckDB misreads after a quote in a /* */ "
+            "comment, an escaped quote or a name with $. Use an ASCII space between tokens, "
+            f"and chr({ord(match[0])}) in a string."
+        )
 
 
 @cache

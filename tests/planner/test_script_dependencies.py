@@ -1,0 +1,213 @@
+"""Each statement of a script reads what it would read in DuckDB, however the dependency is spelled."""
+
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from partita.duckdb_adapter.script import parse_script
+from partita.model.errors import PlanningError
+from partita.model.settings import JobSettings
+from partita.planner.planner import plan_job
+from tests.support.inline import run_script
+from tests.support.oracle import assert_same_output, run_in_duckdb
+
+PAGES = "CREATE TABLE pages AS FROM 'pages.parquet';"
+COUNT = f"{PAGES} SET VARIABLE n = (SELECT count(*) FROM pages);"
+
+
+@pytest.fixture(autouse=True)
+def write_inputs(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    duckdb.execute("COPY (FROM range(20) t(id)) TO 'pages.parquet'; COPY (FROM range(7) t(id)) TO 'pages.csv'")
+
+
+def assert_matches_duckdb(statements, query):
+    script = f"{statements}; COPY ({query}) TO 'output' (FORMAT parquet)"
+    run_script(script)
+    run_in_duckdb(script.replace("'output'", "'expected'"))
+    assert_same_output(Path("expected"), Path("output"))
+
+
+def assert_refused(statements, query, message):
+    with pytest.raises(PlanningError, match=message):
+        plan_job(parse_script(f"{statements}; COPY ({query}) TO 'output' (FORMAT parquet)"), JobSettings())
+
+
+@pytest.mark.parametrize("space", ["\u00a0", "\u200b", "\u3000"])
+def test_unicode_space_separates_tokens_and_stays_in_a_string(space):
+    statements = f"""{PAGES} CREATE TABLE low AS SELECT id FROM pages WHERE id < 5;
+        CREATE TABLE marks (mark VARCHAR); INSERT INTO marks VALUES ('a b');
+        SET VARIABLE n = (SELECT avg(id) FROM pages)"""
+    query = "FROM pages ANTI JOIN low USING (id), marks WHERE id < getvariable('n')"
+    assert_matches_duckdb(statements.replace(" ", space), query.replace(" ", space))
+    assert duckdb.sql("SELECT count(*), min(mark) FROM 'output/*.parquet'").fetchall() == [(5, f"a{space}b")]
+
+
+@pytest.mark.parametrize(
+    ("statements", "query"),
+    [
+        ("/* it's */ SET VARIABLE n = 1", "SELECT 'a\u00a0b'"),
+        ("/* it's */ SET VARIABLE n = 1", "SELECT 1 AS a\u00a0FROM\u00a0t"),
+        ("/* it's */ SET VARIABLE n = 1", "SELECT /* it's */ 'a\u00a0b'"),
+    ],
+)
+def test_unicode_space_that_duckdb_misreads_is_refused(statements, query):
+    assert_refused(statements, query, r"U\+00A0")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM query($$SELECT id FROM pages WHERE id < getvariable ('n') / 2$$)",
+        "FROM query('SELECT get' || 'variable(''N'') AS n')",
+        "SELECT getvariable('' || 'n'), main.getvariable(E'n'), 'n'.getvariable(), getvariable('unset') IS NULL",
+        "UNPIVOT (SELECT count(*) / getvariable('n'), avg(id) FROM pages) ON COLUMNS(*)",
+        "SELECT to_json(shares) AS row FROM (SELECT count(*) / getvariable('n') FROM pages) shares",
+    ],
+)
+def test_variable_from_a_table_is_read_in_any_spelling(query):
+    assert_matches_duckdb(COUNT, query)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        """CREATE TABLE "today's" AS FROM 'pages.parquet'; SET VARIABLE m = (SELECT count(*) FROM 'today''s')""",
+        f"{PAGES} SET VARIABLE m = (SELECT count(*) FROM query_table('pa' || 'ges'))",
+        f"{PAGES} SET VARIABLE m = (SELECT list(column_name) FROM (DESCRIBE pages))",
+        f"{PAGES} SET VARIABLE m = (WITH pages AS (SELECT 3) FROM pages); "
+        "CREATE TABLE t AS FROM range(getvariable('m'))",
+        f"{COUNT} CREATE MACRO read(name) AS getvariable(name); SET VARIABLE m = read('n') + 1",
+        f"{COUNT} CREATE VIEW v AS SELECT getvariable('n'); SET VARIABLE m = (FROM v)",
+        f"{COUNT} SET VARIABLE m = (FROM query('SELECT getvariable' || ' (''n'')'))",
+        f"{COUNT} SET VARIABLE n = 3; SET VARIABLE m = (SELECT sum(range)::BIGINT FROM range(getvariable('n')))",
+        f"{COUNT} SET VARIABLE m = pages",
+        f"{COUNT} SET VARIABLE m = (SELECT strlen(content) FROM read_text('pages.csv'))",
+        f"SET VARIABLE n = 5; SET VARIABLE m = getvariable('n') * 2; {COUNT}",
+        "CREATE MACRO year_of(day) AS extract(year FROM day); SET VARIABLE m = year_of(DATE '2020-02-03')",
+        "SET VARIABLE path = 'pages.csv'; SET VARIABLE m = (SELECT count(*) FROM read_csv(getvariable('path')));"
+        "SET VARIABLE path = 'other.csv'",
+    ],
+)
+def test_variable_has_the_value_that_duckdb_computes(statements):
+    assert_matches_duckdb(statements, "SELECT getvariable('m') AS m")
+
+
+@pytest.mark.parametrize(
+    ("value", "message"),
+    [
+        ("(SELECT sum(estimated_size) FROM duckdb_tables())", "table function duckdb_tables"),
+        ("(SELECT count(*) FROM query('FROM system.main.duckdb' || '_variables()'))", "duckdb_variables"),
+        ("(SELECT count(*) FROM pragma_storage_info('pages'))", "pragma_storage_info"),
+        ("(SELECT count(*) FROM (SHOW TABLES))", "table function duckdb_"),
+        ("system.main.getvariable('n') IS NULL", r"write getvariable\('name'\)"),
+        ("(FROM query('SELECT $n'))", r"write getvariable\('name'\)"),
+    ],
+)
+def test_variable_that_reads_the_state_of_the_client_is_refused(value, message):
+    assert_refused(f"{COUNT} SET VARIABLE m = {value}", "SELECT getvariable('m')", message)
+
+
+def test_query_that_bypasses_the_placeholder_of_a_variable_is_refused():
+    assert_refused(COUNT, "FROM query('SELECT $n IS NULL')", r"write getvariable\('name'\)")
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "TABLE"])
+def test_copy_reads_the_file_that_a_later_statement_hides(kind):
+    run_script(
+        f"""COPY (FROM 'pages.csv') TO 'output/all' (FORMAT parquet);
+        CREATE {kind} "pages.csv" AS FROM read_csv('pages.csv') WHERE id < 2;
+        COPY (FROM 'pages.csv') TO 'output/head' (FORMAT parquet)"""
+    )
+    assert [len(duckdb.sql(f"FROM 'output/{name}/*.parquet'")) for name in ("all", "head")] == [7, 2]
+
+
+def test_copy_does_not_see_a_later_view():
+    with pytest.raises(PlanningError, match="v does not exist"):
+        run_script("COPY v TO 'output/a' (FORMAT csv); CREATE VIEW v AS SELECT 1; COPY v TO 'output/b' (FORMAT csv)")
+
+
+@pytest.mark.parametrize(
+    ("statements", "query"),
+    [
+        (
+            "CREATE TABLE 'pages.csv' AS FROM 'pages.csv' WHERE id < 2; INSERT INTO 'pages.csv' VALUES (9)",
+            "FROM 'pages.csv'",
+        ),
+        ("""CREATE TABLE "pages.csv" AS SELECT 1 AS id; DROP TABLE 'pages.csv'""", "FROM 'pages.csv'"),
+        (
+            "CREATE TABLE t AS FROM read_csv('pages.csv'); CREATE MACRO read_csv(path) AS TABLE SELECT 9 AS id",
+            "FROM t UNION ALL FROM read_csv('pages.csv')",
+        ),
+        (
+            "CREATE VIEW v AS FROM 'pages.csv'",
+            "SELECT sum(count)::BIGINT FROM histogram_values(v, id, technique := 'sample')",
+        ),
+        (
+            f"{PAGES} INSERT INTO pages VALUES (1); CREATE OR REPLACE TABLE pages (id BIGINT)",
+            "SELECT count(*) FROM pages",
+        ),
+    ],
+)
+def test_name_means_what_the_preceding_statements_have_left(statements, query):
+    assert_matches_duckdb(statements, query)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["""CREATE TABLE "pages.csv" AS SELECT 1 AS id""", "CREATE MACRO read_parquet(path) AS TABLE SELECT 1 AS id"],
+)
+def test_name_that_would_replace_the_files_of_an_earlier_view_is_refused(statement):
+    view = "CREATE VIEW v AS FROM 'pages.csv' UNION ALL FROM read_parquet('pages.parquet')"
+    assert_refused(f"{view}; {statement}", "FROM v", "would change the files that v reads")
+
+
+def test_second_value_of_a_variable_that_chose_the_query_of_a_view_is_refused():
+    view = "CREATE VIEW v AS FROM query_table(getvariable('path'))"
+    statements = f"SET VARIABLE path = 'pages.csv'; {view}; SET VARIABLE path = 'pages.parquet'"
+    assert_refused(statements, "FROM v", "Setting a variable twice")
+
+
+def test_insert_into_a_name_that_a_temporary_view_hides_is_refused():
+    statements = f"{PAGES} CREATE TEMP VIEW pages AS SELECT 1 AS id; INSERT INTO pages VALUES (1); DROP VIEW pages"
+    assert_refused(statements, "FROM pages", "INSERT names pages, which is a view")
+
+
+@pytest.mark.parametrize(
+    ("columns", "rows"),
+    [
+        ("day DATE", """SELECT DATE '2000-01-01' AS "current_date" """),
+        ('"current_date" DATE', "SELECT DATE '2000-01-01'"),
+        ('"current_date" DATE', "VALUES (DATE '2000-01-01')"),
+    ],
+)
+def test_default_reads_no_column(columns, rows):
+    statements = f"""CREATE TABLE t ({columns}, loaded_on DATE DEFAULT current_date);
+        INSERT INTO t ({columns.split()[0]}) {rows}"""
+    assert_matches_duckdb(statements, "SELECT * EXCLUDE (loaded_on), loaded_on > DATE '2020-01-01' AS is_recent FROM t")
+
+
+def test_defaults_keep_their_values():
+    values = [
+        "1e3",
+        "-2",
+        "0.10",
+        "(NOT true)",
+        "E'a\\nb'",
+        "[1, NULL]",
+        "{'a': 1}",
+        "INTERVAL 1 DAY",
+        "DATE '2020-01-01'",
+    ]
+    values += [
+        "(1 + 2) * 3",
+        "(NULL IS NULL)",
+        "'a'::BLOB",
+        "upper('a')",
+        "NULL",
+        "true",
+        "(CASE WHEN 1 < 2 THEN 'x' END)",
+    ]
+    columns = ", ".join(f"c{index} VARCHAR DEFAULT {value}" for index, value in enumerate(values))
+    assert_matches_duckdb(f"CREATE TABLE t (id INTEGER, {columns}); INSERT INTO t (id) VALUES (1)", "FROM t")
