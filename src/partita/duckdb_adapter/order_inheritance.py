@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir.context import Definitions, PlanContext
-from partita.ir.expressions import AggregateCall, SortKey, WindowCall, build_cast
+from partita.ir.expressions import AggregateCall, SortKey, WindowCall, append_orders, build_cast
 from partita.ir.operators import Aggregate, Operator, extend_operator
 from partita.ir.types import DOUBLE, FLOAT
 
@@ -14,14 +14,14 @@ _ARBITRARY_WINDOWS = ("any_value", "arbitrary")
 
 def inherit_aggregate_orders(call: AggregateCall, orders: tuple[SortKey, ...]) -> AggregateCall:
     if get_properties(call).is_order_sensitive and not call.is_distinct:
-        return replace(call, orders=call.orders + orders)
+        return replace(call, orders=append_orders(call.orders, orders))
     return call
 
 
 def inherit_subquery_orders(call: AggregateCall, orders: tuple[SortKey, ...]) -> AggregateCall:
     """An explicit order also decides ties. File order does not, because every such call would pay for a sort key."""
     if get_properties(call).has_ties and not call.is_distinct:
-        return replace(call, orders=call.orders + orders)
+        return replace(call, orders=append_orders(call.orders, orders))
     return inherit_aggregate_orders(call, orders)
 
 
@@ -47,9 +47,9 @@ def inherit_window_orders(call: WindowCall, orders: tuple[SortKey, ...]) -> Wind
     ranks_peers = properties.window == "peer" and not function.orders
     if properties.window == "row" and not function.orders:
         # The function ignores its frame, and a RANGE frame with an offset permits only one sort key.
-        return replace(call, orders=call.orders + orders, frame=None)
+        return replace(call, orders=append_orders(call.orders, orders), frame=None)
     if has_row_frame and not ranks_peers:
-        return replace(call, orders=call.orders + orders)
+        return replace(call, orders=append_orders(call.orders, orders))
     if (
         orders
         and properties.is_order_sensitive

@@ -194,6 +194,15 @@ class TopK(Unary):
         return (*self.keys, *(key.attribute for key in self.orders))
 
 
+@dataclass(frozen=True, eq=False)
+class TableRows(Unary):
+    """Until the first rule: marks the rows of a table, so that its readers find its order (table_order.py)."""
+
+    orders: tuple[SortKey, ...]
+    is_total: bool = False
+    """No two rows tie on orders."""
+
+
 @dataclass(frozen=True)
 class JoinKey:
     """An equality of two attributes of the same type."""

@@ -16,8 +16,9 @@ from partita.ir.expressions import (
     build_sort_key,
 )
 from partita.ir.recursion import Recursion, RecursiveScan
+from partita.ir.sharing import read_shared_attribute
 from partita.ir.types import BIGINT, UBIGINT, UHUGEINT, ListType, is_nested
-from partita.ir.uniqueness import is_lookup_join
+from partita.ir.uniqueness import is_lookup_join, is_reverse_lookup_join
 from partita.model.plan import POSITION_COLUMN
 
 _Origin = tuple[op.Operator, tuple[Attribute, ...]]
@@ -43,7 +44,7 @@ def add_row_id(operator: op.Operator, context: PlanContext) -> tuple[op.Operator
     operator, attributes = _OriginTracer(context, must_be_unique=True).trace_origin(operator)
     if [attribute.name for attribute in attributes] == [POSITION_COLUMN]:
         return operator, attributes[0]
-    return _add_digest(operator, attributes, context)
+    return add_digest(operator, attributes, context)
 
 
 def add_scan_position(scan: op.Scan, context: PlanContext) -> tuple[op.Scan, Attribute]:
@@ -59,12 +60,25 @@ def add_virtual_column(scan: op.Scan, name: str, context: PlanContext) -> tuple[
     return replace(scan, outputs=(*scan.outputs, column)), column
 
 
+def add_ordinal(unnest: op.Unnest, context: PlanContext) -> tuple[op.Unnest, Attribute]:
+    """Returns unnest with the index of each element in its list."""
+    if ordinal := next((a for a in unnest.lists if a.name == op.ORDINAL_NAME), None):
+        return unnest, ordinal
+    definitions = Definitions(context)
+    lists = {element: definitions.define(value, "list") for element, value in unnest.lists.items()}
+    lengths = [build_call("len", [value], BIGINT) for value in lists.values() if is_nested(value.type)]
+    length = build_call("greatest", [*lengths, build_integer(0, BIGINT)], BIGINT)
+    ordinal = Attribute(context.allocate_id(), op.ORDINAL_NAME, BIGINT, 8)
+    ordinals = build_call("range", [length], ListType(BIGINT))
+    return replace(unnest, child=definitions.extend(unnest.child), lists={**lists, ordinal: ordinals}), ordinal
+
+
 def build_row_group_start(position: Attribute) -> Call:
     """Returns the position of the first row of the same row group."""
     return build_formula("{0} >> 32 << 32", [position], UBIGINT)
 
 
-def _add_digest(
+def add_digest(
     operator: op.Operator, attributes: tuple[Attribute, ...], context: PlanContext
 ) -> tuple[op.Operator, Attribute]:
     digest = Attribute(context.allocate_id(), "row_id", UHUGEINT, 16)
@@ -87,14 +101,24 @@ class _OriginTracer:
             case op.SharedScan():
                 return self._trace_shared_scan(operator)
             case op.Unnest():
-                return self._trace_unnest(operator)
+                child, origin = self.trace_origin(operator.child)
+                unnest, ordinal = add_ordinal(replace(operator, child=child), self.context)
+                return unnest, (*origin, ordinal)
             case op.Project():
                 child, origin = self.trace_origin(operator.child)
                 return replace(operator, child=child, outputs=tuple(dict.fromkeys(operator.outputs + origin))), origin
             case op.Join(is_fetch=True):
                 right, origin = self.trace_origin(operator.right)
                 return replace(operator, right=right), origin
-            case op.Filter() | op.Fetch() | op.Tee() | op.Window() | op.TopK() | op.Join(kind="semi" | "anti" | "mark"):
+            case (
+                op.Filter()
+                | op.Fetch()
+                | op.Tee()
+                | op.Window()
+                | op.TopK()
+                | op.TableRows()
+                | op.Join(is_existence_test=True)
+            ):
                 child, origin = self.trace_origin(operator.children[0])
                 return operator.replace_children([child, *operator.children[1:]]), origin
             case op.Constant() if operator.row_count > 1:
@@ -111,10 +135,7 @@ class _OriginTracer:
             left, origin = self.trace_origin(join.left)
             if origin:
                 return replace(join, left=left), origin
-        keys = tuple(replace(key, left=key.right, right=key.left) for key in join.keys)
-        if join.is_symmetric and is_lookup_join(
-            replace(join, left=join.right, right=join.left, keys=keys), self.context
-        ):
+        if is_reverse_lookup_join(join, self.context):
             right, origin = self.trace_origin(join.right)
             return replace(join, right=right), origin
         return join, ()
@@ -132,7 +153,7 @@ class _OriginTracer:
                     right, right_origin = self.trace_origin(right)
                 # An unmatched row has a NULL origin. It must differ from a NULL group key, and not be the row id.
                 if operator.kind == "full" or (operator.kind == "left" and right_origin and not left_origin):
-                    left, left_id = _add_digest(left, left_origin, self.context)
+                    left, left_id = add_digest(left, left_origin, self.context)
                     left_origin = (left_id,)
                 return replace(operator, left=left, right=right), left_origin + right_origin
             case op.UnionAll():
@@ -148,28 +169,18 @@ class _OriginTracer:
         shared, origins = self.context.shared, self._shared_origins
         if scan.shared_id not in origins:
             shared[scan.shared_id], origins[scan.shared_id] = self.trace_origin(shared[scan.shared_id])
-        origin = origins[scan.shared_id]
-        copies = tuple(map(self.context.copy_attribute, origin))
-        return replace(scan, outputs=scan.outputs + copies, origins=scan.origins + origin), copies
-
-    def _trace_unnest(self, unnest: op.Unnest) -> _Origin:
-        child, origin = self.trace_origin(unnest.child)
-        if ordinal := next((a for a in unnest.lists if a.name == op.ORDINAL_NAME), None):
-            return replace(unnest, child=child), (*origin, ordinal)
-        definitions = Definitions(self.context)
-        lists = {element: definitions.define(value, "list") for element, value in unnest.lists.items()}
-        lengths = [build_call("len", [value], BIGINT) for value in lists.values() if is_nested(value.type)]
-        length = build_call("greatest", [*lengths, build_integer(0, BIGINT)], BIGINT)
-        ordinal = Attribute(self.context.allocate_id(), op.ORDINAL_NAME, BIGINT, 8)
-        ordinals = build_call("range", [length], ListType(BIGINT))
-        return replace(unnest, child=definitions.extend(child), lists={**lists, ordinal: ordinals}), (*origin, ordinal)
+        outputs = []
+        for origin in origins[scan.shared_id]:
+            scan, output = read_shared_attribute(scan, origin, self.context)
+            outputs.append(output)
+        return scan, tuple(outputs)
 
     def _trace_union(self, union: op.UnionAll) -> _Origin:
         branches, origins = [], []
         for index, (branch, columns) in enumerate(zip(union.branches, union.origins, strict=True)):
             branch, origin = self.trace_origin(branch)
             branch, branch_index = self.context.define_attribute(branch, "branch", build_integer(index))
-            branch, digest = _add_digest(branch, (branch_index, *origin), self.context)
+            branch, digest = add_digest(branch, (branch_index, *origin), self.context)
             branches.append(branch)
             origins.append((*columns, digest))
         row_id = self.context.copy_attribute(digest)

@@ -16,6 +16,7 @@ from partita.ir.operators import (
     Project,
     Scan,
     SharedScan,
+    TableRows,
     Unnest,
     map_children,
     transform_bottom_up,
@@ -36,11 +37,18 @@ def share_operator(operator: Operator, context: PlanContext) -> SharedScan:
     return SharedScan(operator.attributes, shared_id, operator.attributes)
 
 
+def read_shared_attribute(scan: SharedScan, origin: Attribute, context: PlanContext) -> tuple[SharedScan, Attribute]:
+    if origin in scan.origins:
+        return scan, scan.outputs[scan.origins.index(origin)]
+    output = context.copy_attribute(origin)
+    return replace(scan, outputs=(*scan.outputs, output), origins=(*scan.origins, origin)), output
+
+
 def should_recompute(operator: Operator) -> bool:
     """Whether running operator again is deterministic, and cheaper than writing its result and reading it back."""
     return not skips_invalid_rows(operator) and all(
         (
-            isinstance(node, Scan | SharedScan | Constant | DomainScan | RecursiveScan | Filter | Project)
+            isinstance(node, Scan | SharedScan | Constant | DomainScan | RecursiveScan | Filter | Project | TableRows)
             or _unnests_text(node)
         )
         and not calls_python(node)

@@ -1,5 +1,7 @@
 """Proofs about equalities and unique keys. False means only that no proof was found."""
 
+from dataclasses import replace
+
 from partita.ir.context import PlanContext
 from partita.ir.expressions import NULL_SAFE_EQUAL, Attribute, Call, Expression, find_attributes
 from partita.ir.operators import (
@@ -13,6 +15,7 @@ from partita.ir.operators import (
     Project,
     SharedScan,
     Shuffle,
+    TableRows,
     Tee,
     TopK,
     Window,
@@ -51,7 +54,7 @@ def is_unique(operator: Operator, attributes: set[Attribute], context: PlanConte
         case Join() if operator.kind != "full":
             is_right_unique = is_lookup_join(operator, context) or is_unique(operator.right, attributes, context)
             return is_right_unique and is_unique(operator.left, attributes, context)
-        case Filter() | Window() | TopK() | Fetch() | Tee() | Shuffle():
+        case Filter() | Window() | TopK() | Fetch() | Tee() | Shuffle() | TableRows():
             return is_unique(operator.child, attributes, context)
     return False
 
@@ -64,3 +67,9 @@ def is_lookup_join(join: Join, context: PlanContext | None = None) -> bool:
     values = [pair[1] for condition in join.conditions if (pair := split_equality(condition, left, right))]
     keys = {key.right for key in join.keys} | {value for value in values if isinstance(value, Attribute)}
     return is_unique(join.right, keys, context)
+
+
+def is_reverse_lookup_join(join: Join, context: PlanContext) -> bool:
+    """Whether join is an inner join whose result holds each right row at most once."""
+    keys = tuple(replace(key, left=key.right, right=key.left) for key in join.keys)
+    return join.is_symmetric and is_lookup_join(replace(join, left=join.right, right=join.left, keys=keys), context)

@@ -31,6 +31,7 @@ from partita.ir.expressions import Call, Expression, walk_expression
 from partita.ir.members import build_member_root, list_member_branches
 from partita.ir.operators import Operator, Output
 from partita.ir.sharing import list_shared_ids
+from partita.ir.table_order import remove_table_marks
 from partita.model.errors import UnsupportedQueryError
 from partita.model.functions import SINGLE_ROW_SUFFIX
 from partita.model.identifiers import fold_case
@@ -110,6 +111,7 @@ Rule = Callable[[Operator, PlanContext], Operator]
 """Applied to the Output and to each shared subplan, whose attributes it must keep."""
 
 NORMALIZING_RULES: tuple[Rule, ...] = (
+    remove_table_marks,
     share_subplans,
     inline_correlations,
     push_filters,

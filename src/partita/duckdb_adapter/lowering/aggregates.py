@@ -11,6 +11,7 @@ from partita.duckdb_adapter.order_inheritance import (
     inherit_aggregate_orders,
     inherit_subquery_orders,
     inherit_window_orders,
+    order_aggregate_calls,
 )
 from partita.ir.context import Definitions, PlanContext
 from partita.ir.expressions import (
@@ -21,6 +22,7 @@ from partita.ir.expressions import (
     Call,
     Expression,
     WindowCall,
+    append_orders,
     build_call,
     build_case,
     build_cast,
@@ -31,6 +33,7 @@ from partita.ir.expressions import (
 )
 from partita.ir.operators import Aggregate, Constant, Operator, TopK, UnionAll, Unnest, Window, extend_operator
 from partita.ir.positions import add_source_order
+from partita.ir.table_order import Orders, add_table_order
 from partita.ir.types import BIGINT, ListType
 from partita.model.errors import PlanningError
 
@@ -41,11 +44,15 @@ def lower_aggregate(node: bound.Aggregate, child: Relation, reader: ExpressionRe
     functions = [reader.read_aggregate(item, child.columns, definitions.define) for item in node.expressions]
     results = [context.create_attribute(ROW_IDENTITY_NAME if is_row_identity(f) else f.name, f) for f in functions]
     calls = {result: inherit_subquery_orders(f, child.orders) for result, f in zip(results, functions, strict=True)}
-    operator = definitions.extend(child.operator)
+    operator, ties = definitions.extend(child.operator), Orders()
+    if any(get_properties(call).is_order_sensitive for call in functions):
+        operator, ties = add_table_order(operator, context)
     grouping_sets = node.grouping_sets or [list(range(len(keys)))]
     if len(grouping_sets) > 1 or len(grouping_sets[0]) < len(keys) or node.grouping_functions:
+        calls = {result: inherit_aggregate_orders(call, ties) for result, call in calls.items()}
         return _lower_grouping_sets(operator, keys, calls, grouping_sets, node.grouping_functions, context)
-    return Relation(Aggregate(operator, tuple(dict.fromkeys(keys)), calls), (*keys, *calls))
+    aggregate = Aggregate(operator, tuple(dict.fromkeys(keys)), calls)
+    return Relation(order_aggregate_calls(aggregate, ties, context), (*keys, *calls))
 
 
 def lower_distinct(node: bound.Distinct, child: Relation, reader: ExpressionReader, context: PlanContext) -> Relation:
@@ -55,7 +62,8 @@ def lower_distinct(node: bound.Distinct, child: Relation, reader: ExpressionRead
     orders = reader.read_orders(node.order_by.orders if node.order_by else (), child.columns, definitions.define)
     if set(keys) == set(child.columns):
         return Relation(Aggregate(child.operator, keys, {}), child.columns)
-    return Relation(TopK(definitions.extend(child.operator), keys, orders + child.orders, 1), child.columns)
+    operator, ties = add_table_order(definitions.extend(child.operator), context)
+    return Relation(TopK(operator, keys, append_orders(orders + child.orders, ties), 1), child.columns)
 
 
 def lower_window(
@@ -63,17 +71,19 @@ def lower_window(
 ) -> Relation:
     """DuckDB appends correlated_column_count keys to the PARTITION BY of each call."""
     definitions = Definitions(context)
+    operator, ties = add_table_order(child.operator, context)
+    input_orders = append_orders(child.orders, ties)
     results = []
     groups: dict[frozenset[Attribute], dict[Attribute, WindowCall]] = {}
     for item in node.expressions:
         keys = frozenset(definitions.define(reader.read_scalar(key, child.columns)) for key in item.partitions)
-        call = inherit_window_orders(reader.read_window(item, child.columns, definitions.define), child.orders)
+        call = inherit_window_orders(reader.read_window(item, child.columns, definitions.define), input_orders)
         calls = groups.setdefault(keys, {})
         # An alias in QUALIFY repeats the call that it names.
         result = next((result for result, other in calls.items() if other == call), None)
         results.append(result or context.create_attribute(call.function.name, call))
         calls[results[-1]] = call
-    operator = definitions.extend(child.operator)
+    operator = definitions.extend(operator)
     # Rows that are partitioned on some keys are also partitioned on every superset of them.
     for keys in sorted(groups, key=lambda keys: len(keys) or float("inf")):
         operator = Window(operator, tuple(sorted(keys, key=lambda key: key.id)), groups[keys])

@@ -53,19 +53,24 @@ from partita.ir.operators import (
     Operator,
     Output,
     Scan,
-    SharedScan,
     TopK,
     Unnest,
     build_empty,
     extend_operator,
     map_children,
     measure_depth,
-    walk_operators,
 )
-from partita.ir.positions import add_row_id, add_source_order
+from partita.ir.positions import add_row_id
 from partita.ir.sampling import sample_scan
-from partita.ir.sharing import has_free_domain, list_open_recursion_ids, share_operator, should_recompute
+from partita.ir.sharing import has_free_domain, share_operator, should_recompute
 from partita.ir.statements import label_operators
+from partita.ir.table_order import (
+    IMPLICIT_ORDER_NAME,
+    STATED_ORDER_NAME,
+    add_table_order,
+    concatenate_tables,
+    mark_table,
+)
 from partita.ir.types import BIGINT, DOUBLE, ArrayType, DataType, ListType, get_fixed_width
 from partita.ir.widths import estimate_element_width
 from partita.model import thresholds
@@ -74,8 +79,6 @@ from partita.model.functions import SINGLE_ROW_SUFFIX
 from partita.model.identifiers import fold_case
 
 UNLIMITED_COUNT = 1 << 61
-_IMPLICIT_ORDER_NAME = "__partita_insertion_order"
-"""Of the sort key of a table that no ORDER BY has filled. LIMIT, windows and aggregates use it, but no output does."""
 _SERIES_FUNCTIONS = ("range", "generate_series")
 
 
@@ -91,7 +94,7 @@ def lower_table_queries(
         if index not in reference_counts:
             context.notes.append(f"{query.label} does not run, because no output depends on it")
             continue
-        relation = _lower_statement(query, relations, reader, context)
+        relation = _lower_statement(query, relations, reader, context, is_table=True)
         is_deep = measure_depth(relation.operator) > thresholds.MAX_TABLE_DEPTH
         if is_deep or (reference_counts[index] > 1 and not should_recompute(relation.operator)):
             relation = replace(relation, operator=share_operator(relation.operator, context))
@@ -100,11 +103,13 @@ def lower_table_queries(
 
 
 def _lower_statement(
-    query: BoundQuery, tables: Mapping[int, Relation], reader: ExpressionReader, context: PlanContext
+    query: BoundQuery, tables: Mapping[int, Relation], reader: ExpressionReader, context: PlanContext, *, is_table: bool
 ) -> Relation:
     reader.clock_values, shared_ids = query.clock_values, set(context.shared)
     with name_statement(query.label):
-        relation = _Lowering(query, tables, reader, context).lower(query.plan)
+        relation = _Lowering(query, tables, reader, context, is_table).lower(query.plan)
+    if is_table:
+        relation = _mark_table(relation, context)
     if query.label:
         context.shared |= {
             i: label_operators(context.shared[i], query.label) for i in context.shared.keys() - shared_ids
@@ -118,22 +123,37 @@ def lower_query(
     query: BoundQuery, reader: ExpressionReader, context: PlanContext, tables: Mapping[int, Relation] | None = None
 ) -> Output:
     """tables is the result of lower_table_queries."""
-    relation = _lower_statement(query, tables or {}, reader, context)
+    relation = _lower_statement(query, tables or {}, reader, context, is_table=False)
     definitions, columns = Definitions(context), list(relation.attributes)
     for index in query.large_integer_indexes:
         columns[index] = definitions.define(build_rounding_check(columns[index], query.column_names[index]), "checked")
-    orders = relation.orders if _has_stated_order(relation) else ()
-    return Output(definitions.extend(relation.operator), tuple(columns), query.column_names, orders)
+    operator, orders = _add_table_order(relation, context) if _has_stated_order(relation) else (relation.operator, ())
+    return Output(definitions.extend(operator), tuple(columns), query.column_names, orders)
+
+
+def _mark_table(relation: Relation, context: PlanContext) -> Relation:
+    return replace(relation, operator=mark_table(relation.operator, relation.orders, context))
+
+
+def _add_table_order(relation: Relation, context: PlanContext) -> tuple[Operator, tuple[SortKey, ...]]:
+    operator, ties = add_table_order(relation.operator, context)
+    return operator, append_orders(relation.orders, ties)
 
 
 def _has_stated_order(relation: Relation) -> bool:
-    return any(key.attribute.name != _IMPLICIT_ORDER_NAME for key in relation.orders)
+    return any(key.attribute.name != IMPLICIT_ORDER_NAME for key in relation.orders)
 
 
 class _Lowering:
     def __init__(
-        self, query: BoundQuery, tables: Mapping[int, Relation], reader: ExpressionReader, context: PlanContext
+        self,
+        query: BoundQuery,
+        tables: Mapping[int, Relation],
+        reader: ExpressionReader,
+        context: PlanContext,
+        is_table: bool,
     ) -> None:
+        self._is_table = is_table
         self._tables = tables
         self._table_query_indexes = query.table_query_indexes
         self._reader_casts = query.reader_casts
@@ -219,19 +239,18 @@ class _Lowering:
                 return Relation(definitions.extend(child.operator), columns, append_orders(orders, child.orders))
             case bound.Limit():
                 count, offset = _read_limit(node.limit_val, UNLIMITED_COUNT), _read_limit(node.offset_val, 0)
-                is_sorted = isinstance(node.children[0], bound.OrderBy)
-                child = children[0] if is_sorted else self._complete_table_order(children[0])
-                return replace(children[0], operator=TopK(child.operator, (), child.orders, count, offset))
+                operator, orders = _add_table_order(children[0], self._context)
+                return replace(children[0], operator=TopK(operator, (), orders, count, offset))
             case bound.Aggregate():
                 return lower_aggregate(node, children[0], self._reader, self._context)
             case bound.Distinct():
                 return lower_distinct(node, children[0], self._reader, self._context)
             case bound.Window():
                 domain = self._domains[-1][1] if self._domains and has_free_domain(children[0].operator) else ()
-                is_sorted = all(item.orders for item in node.expressions)
-                child = children[0] if is_sorted else self._complete_table_order(children[0])
-                relation = lower_window(node, child, len(domain), self._reader, self._context)
-                return replace(relation, orders=children[0].orders) if relation.orders == child.orders else relation
+                # Such a window streams, so it must read the rows in the order that they will have in the table.
+                is_streaming = self._is_table and any(not (w.orders or w.partitions) for w in node.expressions)
+                child = _mark_table(children[0], self._context) if is_streaming else children[0]
+                return lower_window(node, child, len(domain), self._reader, self._context)
             case bound.CrossProduct():
                 left, right = children
                 return Relation(Join(left.operator, right.operator, "inner"), left.columns + right.columns, left.orders)
@@ -263,6 +282,7 @@ class _Lowering:
                 raise UnsupportedQueryError(
                     "A correlated CTE that is read twice", "it cannot be computed once", "join with the outer table"
                 )
+            definition = _mark_table(definition, self._context)
             definition = replace(definition, operator=share_operator(definition.operator, self._context))
         self._ctes[node.table_index] = definition
 
@@ -330,11 +350,10 @@ class _Lowering:
         return Relation(TopK(operator, (), (SortKey(key),), size), child.columns)
 
     def _lower_values(self, node: bound.ExpressionGet, child: Relation) -> Relation:
-        if not isinstance(child.operator, Constant) and not self._reader.variables:
-            raise UnsupportedQueryError(
-                "VALUES with a subquery or an outer column", "it is not constant", "use UNION ALL"
-            )
-        rows = [[self._reader.read_scalar(item, ()) for item in row] for row in node.expressions]
+        """child is one row, with the results of the list's subqueries and variables."""
+        if has_free_domain(child.operator):
+            raise UnsupportedQueryError("VALUES with an outer column", "it is not constant", "use UNION ALL")
+        rows = [[self._reader.read_scalar(item, child.columns) for item in row] for row in node.expressions]
         types = list(map(read_type, node.expr_types))
         # Constant.sql would hide a Python call.
         if not isinstance(child.operator, Constant) or any(contains_python_call(v) for row in rows for v in row):
@@ -377,18 +396,6 @@ class _Lowering:
         columns = tuple(relation.columns[index] if index < len(types) else None for index in indexes)
         return replace(relation, columns=columns + passed_columns)
 
-    def _complete_table_order(self, relation: Relation) -> Relation:
-        """Gives the rows of a shared table an order, such as after a DISTINCT, on which all its readers agree."""
-        operator = relation.operator
-        is_shared = self._tables and any(isinstance(node, SharedScan) for node in walk_operators(operator))
-        if not is_shared or has_free_domain(operator) or list_open_recursion_ids(operator, self._context):
-            return relation
-        operator, ties = add_source_order(operator, self._context)
-        if ties:  # break_ties appends them.
-            return replace(relation, operator=operator)
-        operator, row_id = add_row_id(operator, self._context)
-        return replace(relation, operator=operator, orders=(*relation.orders, SortKey(row_id)))
-
     def _concatenate_parts(self, parts: Sequence[Relation], types: Sequence[DataType]) -> Relation:
         """Returns the rows of a table, in the order of insertion."""
         if not parts:
@@ -396,16 +403,10 @@ class _Lowering:
             return Relation(build_empty(outputs), outputs)
         if len(parts) == 1:
             return parts[0]
-        branches = list(parts)
-        name = "insertion_order" if any(map(_has_stated_order, parts)) else _IMPLICIT_ORDER_NAME
-        for index, part in enumerate(parts):
-            operator, ties = add_source_order(part.operator, self._context)
-            operator, number = self._context.define_attribute(operator, "part", build_integer(index))
-            sort_key = build_sort_key([SortKey(number), *part.orders, *ties])
-            operator, key = self._context.define_attribute(operator, name, sort_key)
-            branches[index] = Relation(operator, (*part.columns, key))
-        union = build_union(branches, self._context)
-        return Relation(union, union.outputs[: len(types)], tuple(map(SortKey, union.outputs[len(types) :])))
+        key_name = STATED_ORDER_NAME if any(map(_has_stated_order, parts)) else IMPLICIT_ORDER_NAME
+        union = build_union(parts, self._context)
+        table = concatenate_tables(union, key_name, self._context)
+        return Relation(table, union.outputs, table.orders)
 
     def _lower_lateral_function(
         self, name: str, child: Relation, node: bound.Get, types: Sequence[DataType]

@@ -18,13 +18,13 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.positions import add_scan_position, add_virtual_column
-from partita.ir.sharing import rename_shared_attributes
+from partita.ir.sharing import read_shared_attribute, rename_shared_attributes
 from partita.ir.types import UBIGINT, ScalarType, contains_type, get_fixed_width
 from partita.ir.uniqueness import is_lookup_join, is_unique
 from partita.model.plan import ROW_GROUP_ID_COLUMN
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.fingerprints import Fingerprints, fingerprint_column, fingerprint_expression, is_repeatable
-from partita.optimizer.late_materialization.row_flow import list_row_inputs, read_shared_attribute, replace_row_input
+from partita.optimizer.late_materialization.row_flow import list_row_inputs, replace_row_input
 
 
 @dataclass(frozen=True)

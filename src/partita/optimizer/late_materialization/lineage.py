@@ -30,7 +30,13 @@ from partita.ir.operators import (
     measure_depth,
 )
 from partita.ir.positions import add_row_id, add_scan_position
-from partita.ir.sharing import calls_python, copy_operator, list_open_recursion_ids, share_operator
+from partita.ir.sharing import (
+    calls_python,
+    copy_operator,
+    list_open_recursion_ids,
+    read_shared_attribute,
+    share_operator,
+)
 from partita.ir.types import INTEGER, ScalarType, contains_type
 from partita.ir.uniqueness import is_unique
 from partita.ir.widths import estimate_input_width
@@ -41,7 +47,6 @@ from partita.optimizer.fingerprints import is_repeatable
 from partita.optimizer.late_materialization.row_flow import (
     is_row_wise,
     list_row_inputs,
-    read_shared_attribute,
     replace_row_input,
 )
 

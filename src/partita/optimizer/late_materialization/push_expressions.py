@@ -23,7 +23,7 @@ from partita.ir.operators import (
     Window,
     transform_bottom_up,
 )
-from partita.ir.sharing import list_shared_ids, walk_plan
+from partita.ir.sharing import list_shared_ids, read_shared_attribute, walk_plan
 from partita.ir.structs import MEMBER_FUNCTIONS, PACKING_FUNCTIONS, fold_members
 from partita.ir.widths import estimate_value_width
 from partita.model import thresholds
@@ -31,7 +31,6 @@ from partita.optimizer.estimates import estimate_width
 from partita.optimizer.late_materialization.row_flow import (
     is_row_wise,
     list_row_inputs,
-    read_shared_attribute,
     replace_row_input,
 )
 from partita.optimizer.measurement.widths import update_widths

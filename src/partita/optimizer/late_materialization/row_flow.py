@@ -2,15 +2,13 @@
 
 from dataclasses import replace
 
-from partita.ir.context import PlanContext
-from partita.ir.expressions import AggregateCall, Attribute
+from partita.ir.expressions import AggregateCall
 from partita.ir.operators import (
     Aggregate,
     Filter,
     Join,
     Operator,
     Project,
-    SharedScan,
     Tee,
     TopK,
     Unnest,
@@ -47,13 +45,6 @@ def select_attributes(aggregate: Aggregate, selector: AggregateCall) -> Aggregat
     attributes = (attribute for attribute in aggregate.child.attributes if attribute not in aggregate.keys)
     calls = {attribute: replace(selector, arguments=(attribute,), type=attribute.type) for attribute in attributes}
     return replace(aggregate, calls={**aggregate.calls, **calls})
-
-
-def read_shared_attribute(scan: SharedScan, origin: Attribute, context: PlanContext) -> tuple[SharedScan, Attribute]:
-    if origin in scan.origins:
-        return scan, scan.outputs[scan.origins.index(origin)]
-    output = context.copy_attribute(origin)
-    return replace(scan, outputs=(*scan.outputs, output), origins=(*scan.origins, origin)), output
 
 
 def _get_row_selector(aggregate: Aggregate) -> AggregateCall | None:

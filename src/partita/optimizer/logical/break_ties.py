@@ -9,7 +9,7 @@ from partita.duckdb_adapter.order_inheritance import (
     order_aggregate_calls,
 )
 from partita.ir.context import Definitions, PlanContext
-from partita.ir.expressions import Call, SortKey
+from partita.ir.expressions import Call, SortKey, append_orders
 from partita.ir.operators import Aggregate, Join, Operator, Output, TopK, Window, transform_bottom_up
 from partita.ir.positions import add_row_id, add_source_order
 from partita.model.plan import POSITION_COLUMN
@@ -38,7 +38,7 @@ def _break_ties(operator: Operator, context: PlanContext) -> Operator:
             )
         case Output(orders=()):
             return operator
-    return replace(operator, child=child, orders=operator.orders + orders)
+    return replace(operator, child=child, orders=append_orders(operator.orders, orders))
 
 
 def _break_asof_ties(join: Join, context: PlanContext) -> Join:
