@@ -14,10 +14,11 @@ from tests.fuzz.clauses import generate_clause_query
 from tests.fuzz.datasets import Relation, create_tables
 from tests.fuzz.files import FileGenerator
 from tests.fuzz.joins import JoinGenerator, create_join_tables
+from tests.fuzz.orders import OrderGenerator
 from tests.fuzz.queries import QueryGenerator, format_names
 from tests.fuzz.recursions import RecursionGenerator
 from tests.fuzz.scripts import ScriptGenerator
-from tests.fuzz.selections import create_page_tables, generate_selection_query
+from tests.fuzz.selections import create_page_tables, generate_pipeline_query, generate_selection_query
 from tests.support.outputs import write_output_with_manifest
 
 SEEDS_PER_DATASET = 25
@@ -42,6 +43,9 @@ GENERATOR_NAMES = (
     "selections",
     "scripts",
     "recursions",
+    "orders",
+    "anchors",
+    "pipelines",
 )
 _ROTATION = (*GENERATOR_NAMES, "scalars", "scalars", "scalars", "aggregates", "types", "parquet", "parquet", "joins")
 
@@ -58,20 +62,25 @@ def create_query_source(
         create_generator, generate_query = _SELF_CONTAINED_GENERATORS[name]
         return lambda cursor, generator: generate_query(create_generator(cursor, directory, generator))
     dataset_generator = random.Random(f"dataset {dataset_index}")
-    if name in ("nesting", "outputs", "scripts", "recursions"):
+    if name in ("nesting", "outputs", "scripts", "recursions", "orders", "anchors"):
         tables = create_tables(directory, dataset_generator)
         tables.append(
             _create_bucketed_table(directory / "bucketed", dataset_generator.choice(tables), dataset_generator)
         )
         if name == "recursions":
             return lambda _, generator: RecursionGenerator(generator, tables).generate_recursion()
+        if name == "anchors":
+            return lambda _, generator: RecursionGenerator(generator, tables).generate_empty_recursion()
+        if name == "orders":
+            return lambda _, generator: OrderGenerator(generator, tables).generate_script()
         if name == "scripts":
             return lambda _, generator: ScriptGenerator(generator, tables).generate_script()
         generate = QueryGenerator.generate_query if name == "nesting" else QueryGenerator.generate_several_outputs
         return lambda _, generator: generate(QueryGenerator(generator, tables))
-    if name == "selections":
+    if name in ("selections", "pipelines"):
         create_page_tables(connection, directory, dataset_generator)
-        return lambda _, generator: generate_selection_query(directory, generator)
+        generate_steps = generate_selection_query if name == "selections" else generate_pipeline_query
+        return lambda _, generator: generate_steps(directory, generator)
     create_join_tables(connection, directory, dataset_generator)
     if name == "joins":
         return lambda _, generator: JoinGenerator(directory, generator).generate_query()

@@ -84,6 +84,9 @@ class QueryGenerator:
             outputs.append(Query("", f"SELECT {format_names(fields) or 1} FROM ({relation.sql})"))
         return replace(self.generate_query(), bucket_columns=(), other_outputs=tuple(outputs))
 
+    def _build_query(self, sql: str) -> Query:
+        return Query("\n".join([MACROS, *self._views]), sql)
+
     def _generate_final_order(self, relation: Relation, is_ranked: bool) -> str:
         """If is_ranked, it follows a ranking whose partition keys are the first sort keys."""
         fields = self._random.sample(relation.fields, len(relation.fields))

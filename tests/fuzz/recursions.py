@@ -17,6 +17,21 @@ _KEY_CLAUSES = (
     "USING KEY (mark, node)",
     "USING KEY (node, mark, depth)",
 )
+_EMPTYING_CLAUSES = ("WHERE false", "LIMIT 0", "WHERE hash(node) = 1", "SEMI JOIN unfilled USING (node)", "")
+_UNANCHORED_STEPS = (
+    "FROM edges WHERE node NOT IN (SELECT node FROM recurring.walk WHERE node IS NOT NULL) AND node IS NOT NULL",
+    "SELECT e.* FROM edges e ANTI JOIN recurring.walk w ON e.node IS NOT DISTINCT FROM w.node",
+    "SELECT e.* FROM edges e LEFT JOIN recurring.walk w ON e.node IS NOT DISTINCT FROM w.node WHERE w.depth IS NULL",
+    "FROM edges WHERE NOT EXISTS (FROM recurring.walk)",
+    "FROM edges WHERE getvariable('unset') IS NULL AND (SELECT count(*) FROM recurring.walk) = 0",
+    "FROM edges WHERE node IN (SELECT node + 1 FROM walk WHERE depth = 0) OR NOT EXISTS (FROM recurring.walk)",
+    "SELECT count(*)::INTEGER + 20, 'count', 0 FROM recurring.walk HAVING count(*) < 3",
+    "SELECT node, mark, (depth + 1)::INTEGER FROM walk WHERE depth < 2 "
+    "UNION ALL FROM edges WHERE NOT EXISTS (FROM recurring.walk)",
+    "SELECT e.node, e.mark, (w.depth + 1)::INTEGER FROM walk w JOIN edges e USING (node) WHERE w.depth < 1",
+    "SELECT e.* FROM edges e JOIN (FROM walk WHERE false) USING (node)",
+)
+"""Most return rows after an empty anchor."""
 
 
 class RecursionGenerator(QueryGenerator):
@@ -55,6 +70,23 @@ class RecursionGenerator(QueryGenerator):
             )
         query = self.generate_several_outputs() if self._random.random() < 0.3 else self.generate_query()
         return replace(query, is_recursive=True)
+
+    def generate_empty_recursion(self) -> Query:
+        """The anchor is empty by its text, by its data or through a table that no INSERT has filled."""
+        choose = self._random.choice
+        anchor, edges = (self._format_rows(self._generate_relation(choose([0, 0, 1])), "0") for _ in range(2))
+        self._views += [
+            "CREATE TEMP TABLE unfilled (node INTEGER, mark VARCHAR, depth INTEGER);",
+            "SET VARIABLE unset = (SELECT max(node) FROM unfilled);",
+            f"CREATE TEMP TABLE edges(node, mark, depth) AS {edges};",
+        ]
+        anchor = choose(["FROM unfilled", *[f"FROM ({anchor}) a(node, mark, depth) {choose(_EMPTYING_CLAUSES)}"] * 3])
+        step = choose(_UNANCHORED_STEPS)
+        cte = (
+            f"walk(node, mark, depth) {choose(_KEY_CLAUSES)} AS (({anchor}) {choose(['UNION', 'UNION ALL'])} ({step}))"
+        )
+        reader = choose(["FROM walk", "SELECT count(*) AS n FROM walk", "FROM edges ANTI JOIN walk USING (node)"])
+        return replace(self._build_query(f"WITH RECURSIVE {cte} {reader}"), is_recursive=True)
 
     def _format_rows(self, rows: Relation, depth: str) -> str:
         """Returns at most _ROWS_PER_KEY rows for each of few keys."""

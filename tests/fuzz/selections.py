@@ -1,6 +1,7 @@
 """Pipelines of deduplications, filters and unions over wide rows, in many phrasings. Every step keeps id unique."""
 
 import random
+from collections.abc import Sequence
 from pathlib import Path
 
 import duckdb
@@ -50,6 +51,19 @@ _STEPS = (
     "SELECT * REPLACE (2 * id AS id) FROM {a} WHERE {predicate} UNION ALL SELECT * REPLACE (2 * id + 1 AS id) FROM {b}",
     "FROM {a} WHERE id % 2 = 0 UNION ALL FROM {b} WHERE id % 2 = 1",
 )
+_JOIN_STEPS = (
+    "SELECT t.* FROM {a} t {join} JOIN (SELECT 'host' || range AS host FROM range(5)) USING (host)",
+    "SELECT t.* FROM {a} t {join} JOIN (SELECT DISTINCT status FROM {b}) USING (status)",
+    "SELECT t.* FROM (SELECT host FROM {b} GROUP BY host HAVING count(*) > 3) JOIN {a} t USING (host)",
+    "FROM {a} SEMI JOIN (SELECT url FROM {b} WHERE {predicate}) USING (url)",
+    "FROM {a} ANTI JOIN (SELECT url FROM {b} WHERE id % 9 = 0) USING (url)",
+    "FROM {a} WHERE id > (SELECT min(id) + 3 FROM {b})",
+)
+_FAILING_FILTER_STEPS = (
+    "FROM {a} WHERE length(text) / len(string_split(text, 'a')) > 12",
+    "FROM {a} WHERE strlen(text) + id > 400 AND ({predicate})",
+    "FROM {a} WHERE split_part(url, '/', 2)::INTEGER % 5 > 0",
+)
 
 
 def create_page_tables(connection: duckdb.DuckDBPyConnection, directory: Path, generator: random.Random) -> None:
@@ -69,10 +83,25 @@ def create_page_tables(connection: duckdb.DuckDBPyConnection, directory: Path, g
 
 
 def generate_selection_query(directory: Path, generator: random.Random) -> Query:
+    return _build_query(directory, [_STEPS] * generator.randint(1, 4), generator, is_script=False)
+
+
+def generate_pipeline_query(directory: Path, generator: random.Random) -> Query:
+    """Mixes in joins with small inputs and filters that can fail, which a retained scan must leave to a later stage."""
+    step_groups = [_JOIN_STEPS, _FAILING_FILTER_STEPS, *generator.choices([_STEPS, _STEPS, _JOIN_STEPS], k=2)]
+    if generator.random() < 0.5:
+        generator.shuffle(step_groups)
+    return _build_query(directory, step_groups[: generator.randint(3, 4)], generator, generator.random() < 0.4)
+
+
+def _build_query(
+    directory: Path, step_groups: Sequence[Sequence[str]], generator: random.Random, is_script: bool
+) -> Query:
+    """Takes one step from each group. With is_script, each step is a table and not a CTE."""
     choose = generator.choice
     steps = [f"FROM {quote_string(f'{directory}/{name}-*.parquet')}" for name in ("old", "new")]
-    for _ in range(generator.randint(1, 4)):
-        step = choose(_STEPS).format(
+    for templates in step_groups:
+        step = choose(templates).format(
             a=f"s{len(steps) - 1}",
             b=f"s{generator.randrange(len(steps))}",
             key=choose(_KEYS),
@@ -89,5 +118,8 @@ def generate_selection_query(directory: Path, generator: random.Random) -> Query
     definitions = ", ".join(f"s{i} AS {choose(['', '', 'MATERIALIZED'])} ({step})" for i, step in enumerate(steps))
     columns, predicate = choose(["*", "*", "id, text", "id, url, meta.body"]), choose(["true", choose(_PREDICATES)])
     order = choose(["", "", "", "ORDER BY id"])
-    sql = f"WITH {definitions} SELECT {columns} FROM s{len(steps) - 1} WHERE {predicate} {order}"
-    return Query("", sql, is_ordered=bool(order))
+    sql = f"SELECT {columns} FROM s{len(steps) - 1} WHERE {predicate} {order}"
+    if is_script:
+        setup = "".join(f"CREATE TEMP TABLE s{index} AS {step};\n" for index, step in enumerate(steps))
+        return Query(setup, sql, is_ordered=bool(order))
+    return Query("", f"WITH {definitions} {sql}", is_ordered=bool(order))

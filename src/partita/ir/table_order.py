@@ -187,8 +187,8 @@ def _order_join(join: op.Join, context: PlanContext) -> _OrderedRows:
 def _rank_side(side: op.Operator, context: PlanContext) -> tuple[bool, int]:
     """The side with the higher rank streams. Users rely on the order of unnested lines, also beside a dictionary."""
     nodes = list(walk_plan(side, context))
-    row_counts = [node.source.estimated_row_count for node in nodes if isinstance(node, op.Scan)]
-    return bool(row_counts) and any(isinstance(node, op.Unnest) for node in nodes), max(row_counts, default=0)
+    input_sizes = [node.source.estimated_bytes for node in nodes if isinstance(node, op.Scan)]
+    return bool(input_sizes) and any(isinstance(node, op.Unnest) for node in nodes), max(input_sizes, default=0)
 
 
 def _order_union(union: op.UnionAll, key_name: str, context: PlanContext) -> _OrderedRows:
