@@ -1,7 +1,6 @@
 """Plans a job: binds the script, rewrites the operators, places exchanges, cuts stages and checks the result."""
 
 import re
-import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
@@ -37,6 +36,7 @@ from partita.model.functions import SINGLE_ROW_SUFFIX
 from partita.model.identifiers import fold_case
 from partita.model.plan import Plan, PlannedJob
 from partita.model.recursion import find_loops
+from partita.model.recursion_limit import raise_recursion_limit
 from partita.model.settings import JobSettings
 from partita.model.state import StatePolicy
 from partita.optimizer.distribution.bucket_output import bucket_output
@@ -191,7 +191,7 @@ def plan_job(
     """Raises PlanningError if the script is invalid, or if no partitioned plan is known to return DuckDB's result."""
     check_output_settings(script, settings)
     settings = settings.remove_tuning() if settings.shard_count else settings
-    sys.setrecursionlimit(max(sys.getrecursionlimit(), _MIN_RECURSION_LIMIT))
+    raise_recursion_limit(_MIN_RECURSION_LIMIT)
     try:
         has_tables = any(statement.kind == "table" for statement in script.setup_statements)
         has_cache = any(function.is_cached for function in script.functions)

@@ -41,6 +41,7 @@ from partita.ir.expressions import (
     build_sort_key,
     build_string,
     contains_python_call,
+    find_attributes,
     format_list,
     get_integer_value,
 )
@@ -356,7 +357,9 @@ class _Lowering:
         rows = [[self._reader.read_scalar(item, child.columns) for item in row] for row in node.expressions]
         types = list(map(read_type, node.expr_types))
         # Constant.sql would hide a Python call.
-        if not isinstance(child.operator, Constant) or any(contains_python_call(v) for row in rows for v in row):
+        if not isinstance(child.operator, Constant) or any(
+            contains_python_call(value) or find_attributes(value) for row in rows for value in row
+        ):
             lists = [build_call("list_value", column, ListType(t)) for t, *column in zip(types, *rows, strict=True)]
             unnest = self._build_unnest(child, lists, types)
             return Relation(unnest, tuple(unnest.lists))
