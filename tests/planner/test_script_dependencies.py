@@ -188,6 +188,25 @@ def test_default_reads_no_column(columns, rows):
     assert_matches_duckdb(statements, "SELECT * EXCLUDE (loaded_on), loaded_on > DATE '2020-01-01' AS is_recent FROM t")
 
 
+@pytest.mark.parametrize(
+    "value", ["getvariable('n')", "(SELECT count(*) FROM pages)", "count_pages()", "3 IN (FROM pages)", "DEFAULT"]
+)
+@pytest.mark.parametrize("clause", ["", "ORDER BY name DESC LIMIT 3"])
+def test_inserted_values_keep_their_order(value, clause):
+    statements = f"""{COUNT} CREATE MACRO count_pages() AS (SELECT count(*) FROM pages);
+        CREATE TABLE t (name VARCHAR DEFAULT length(uuid()::VARCHAR));
+        INSERT INTO t VALUES ('f'), ({value}), ('b'), (1), (2.5), ('z'), ('c'), ({value}) {clause}"""
+    assert_matches_duckdb(statements, "SELECT name, row_number() OVER () AS number FROM t")
+
+
+def test_each_inserted_row_draws_its_own_random_value():
+    statements = """CREATE TABLE t (id UUID DEFAULT uuid(), draw DOUBLE DEFAULT random());
+        INSERT INTO t (id) VALUES (DEFAULT), (DEFAULT), (uuid()), (uuid()); INSERT INTO t VALUES (DEFAULT, DEFAULT)"""
+    assert_matches_duckdb(
+        statements, "SELECT count(DISTINCT id), count(DISTINCT draw) FROM t JOIN t u USING (id, draw)"
+    )
+
+
 def test_defaults_keep_their_values():
     values = [
         "1e3",

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import cache, partial
 
 from partita.duckdb_adapter.binder import LOCATION_FIELDS, Binder, find_expressions, remove_fields
 from partita.duckdb_adapter.bound_query import BoundQuery, TableKey
@@ -132,18 +133,17 @@ class ScriptTables:
 
     def _cast_values(self, query: str, rows: Sequence[Sequence[Json]], table: _Table, columns: Sequence[Column]) -> str:
         """INSERT casts each value to its column's type, whereas VALUES alone would first find a type for all rows."""
-        parts, offset, lists = [], 0, list[list[str]]()
-        for row, row_tokens in zip(rows, split_values(query), strict=True):
-            lists.append([])
-            for value, tokens, column in zip(row, row_tokens, columns, strict=True):
-                start, end = tokens[0].start, tokens[-1].end
-                sql = self._format_default(table, column) if value["class"] == "DEFAULT" else query[start:end]
-                parts += [query[offset:start], f" CAST(({sql}) AS {column.type})"]
-                lists[-1].append(parts[-1])
-                offset = end
-        if any(find_expressions(rows, "SUBQUERY")):
-            return " UNION ALL ".join(f"SELECT {', '.join(items)}" for items in lists)
-        return "".join([*parts, query[offset:]])
+        span, texts = split_values(query)
+        format_default = cache(partial(self._format_default, table))
+        lists = (
+            ", ".join(
+                f"CAST(({format_default(column) if value['class'] == 'DEFAULT' else text}) AS {column.type})"
+                for value, text, column in zip(row, row_texts, columns, strict=True)
+            )
+            for row, row_texts in zip(rows, texts, strict=True)
+        )
+        names = ", ".join(quote_identifier(column.name) for column in columns)  # An ORDER BY uses these.
+        return f"{query[: span.start]} FROM (VALUES ({'), ('.join(lists)})) AS valueslist({names}) {query[span.stop :]}"
 
     def _cast_results(self, query: str, columns: Sequence[Column]) -> str:
         """Puts the casts into a plain select list, where they may reach the text of a CSV file.

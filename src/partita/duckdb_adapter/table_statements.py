@@ -79,13 +79,14 @@ def parse_insert(sql: str) -> Insert:
     return Insert(tokens[2].name, names, is_by_name, get_text(sql, tokens[index:]), ctes)
 
 
-def split_values(query: str) -> list[list[list[Token]]]:
-    """Returns the tokens of each value of each row. query is a VALUES list, with any parentheses and clauses."""
+def split_values(query: str) -> tuple[slice, list[list[str]]]:
+    """Returns the span of a VALUES list without its parentheses and clauses, and the SQL of each value."""
     tokens: Sequence[Token] = _list_tokens(query)
     while tokens[0].text == "(":
         tokens = tokens[1 : find_token(tokens, ")")]
-    end = find_token(tokens, "ORDER", "LIMIT", "OFFSET", "FETCH")
-    return [split_tokens(strip_parentheses(row), ",") for row in split_tokens(tokens[1:end], ",")]
+    tokens = tokens[: find_token(tokens, "ORDER", "LIMIT", "OFFSET", "FETCH")]
+    rows = (split_tokens(strip_parentheses(row), ",") for row in split_tokens(tokens[1:], ","))
+    return slice(tokens[0].start, tokens[-1].end), [[get_text(query, value) for value in row] for row in rows]
 
 
 def _list_tokens(sql: str) -> list[Token]:
