@@ -46,6 +46,8 @@ _DELAYED_NETWORK_COMMANDS = f"""link set lo up
 tuntap add delay mode tun
 addr add 192.0.2.2 peer {NAMESPACE_ADDRESS} dev delay
 link set delay mtu 60000 txqueuelen 10000 up"""
+ACCEPTANCE_NAME = ".partita-accept-data-loss"
+"""With this file in the root, Partita accepts servers that do not sync."""
 MASTER_PORT = 9421
 FIRST_CHUNKSERVER_PORT = 9422
 START_TIMEOUT_SECONDS = 120
@@ -184,6 +186,8 @@ class MooseFs:
         if process.returncode is not None:
             raise RuntimeError(f"mfsmount exited with code {process.returncode}; see {directory / 'log'}")
         self.run_tool("mfssettrashtime", "0", str(mount_point))
+        if not self.is_durable and not (mount_point / ACCEPTANCE_NAME).exists():
+            (mount_point / ACCEPTANCE_NAME).touch()
         return mount_point
 
     def send_signal(self, name: str, signal_number: int) -> None:
@@ -379,7 +383,7 @@ def main() -> None:
     parser.add_argument("state_directory", type=Path, nargs="?")
     parser.add_argument("--master", default=NAMESPACE_ADDRESS, metavar="HOST", help="the master's host")
     parser.add_argument("--master-port", type=int, default=MASTER_PORT, help="mount: the port of the master or a relay")
-    parser.add_argument("--durable", action="store_true", help="survive power loss; pass to every server")
+    parser.add_argument("--durable", action="store_true", help="survive power loss; pass to every server and mount")
     parser.add_argument("--chunkservers", type=int, default=3, help="start: number of chunkservers")
     parser.add_argument("--mounts", type=int, default=1, help="start: number of mounts")
     parser.add_argument("--disk", type=Path, help="chunkserver: data directory")

@@ -7,7 +7,7 @@ MooseFS 3.0.117, the request `ANTOAN_GET_CONFIG` needs no session, and returned 
 `CHANGELOG_SAVE_MODE` and `HDD_FSYNC_BEFORE_CLOSE`, and 2 and 1 for the durable ones. The query went to the servers' own
 ports.
 
-**Why nodes do not refuse.** The third setting, `chattr +S`, is not visible, and writes were lost without it, so a passed
+**Why 0.7.0 did not refuse** (later releases [do](../moosefs-durability-check.md))**.** The third setting, `chattr +S`, is not visible, and writes were lost without it, so a passed
 check would prove nothing. A refusal would also stop every existing cluster with default settings, until its operator
 accepts severalfold slower commits.
 

@@ -20,6 +20,7 @@ from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.commit_directory import prepare_commit_directory
 from partita.storage.directory_identity import REPLACED_DIRECTORY_REASON
 from partita.storage.job_store import JobStore
+from partita.storage.moosefs import check_durability
 from partita.storage.publish import remove_published_markers
 from partita.storage.submission import is_generated_job_id
 
@@ -49,6 +50,7 @@ class LocalRun:
         self._requested_job_id = request.job_id
         local_storage = self._local_storage = LocalStorage(script.output_path)
         storage = local_storage.storage
+        check_durability(storage)
         local_storage.remove_cancelled_jobs()
         # Publishing this request's own interrupted commit here would make it fail on an existing output path.
         earlier_job_ids = local_storage.finish_commits(excluded_script=request.script)

@@ -31,6 +31,7 @@ from partita.files.posix.file_systems import is_network_mounted, is_on_network_m
 from partita.model.errors import StorageUnavailableError
 from partita.scheduler.config import build_config
 from partita.storage.cluster import find_latest_epoch_number
+from partita.storage.moosefs import check_durability
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import record_mount_point
 from partita.storage.posix import PosixStorage
@@ -93,6 +94,7 @@ class DriverNode:
         is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
         await retry_storage_call(initialize_storage, self._storage.directory, is_mounted, self._storage.identity)
         await retry_storage_call(_probe_unless_full, self._storage)
+        await retry_storage_call(check_durability, self._storage)
         await run_in_thread(record_mount_point, self._storage.directory)
         lookup_seconds = await retry_storage_call(measure_lookup_seconds, self._storage)
         config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))

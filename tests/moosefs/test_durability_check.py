@@ -1,0 +1,53 @@
+import shutil
+import subprocess
+import sys
+from contextlib import contextmanager
+from dataclasses import replace
+
+import pytest
+
+from partita.storage.moosefs import ACCEPTANCE_NAME
+from tools.moosefs import MooseFs, get_skip_reason, wait_until
+
+
+@contextmanager
+def start_service(state_directory, is_durable):
+    if reason := get_skip_reason():
+        pytest.skip(reason)
+    service = MooseFs(state_directory, is_durable=is_durable)
+    try:
+        (root,) = service.start_local(chunkserver_count=2)
+        (root / "job.sql").write_text(f"COPY (SELECT 1) TO '{root}/output'")
+        yield service, root
+    finally:
+        service.stop()
+        shutil.rmtree(state_directory)
+
+
+def run_partita(service, *arguments):
+    command = service.build_client_command([sys.executable, "-m", "partita", *map(str, arguments)])
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+def test_servers_that_do_not_sync_need_the_acceptance(tmp_path):
+    with start_service(tmp_path / "moosefs", is_durable=False) as (service, root):
+        (root / ACCEPTANCE_NAME).unlink()
+        for arguments in (("run", root / "job.sql", "--slots", 1), ("driver", "--storage", root / "storage")):
+            result = run_partita(service, *arguments)
+            assert result.returncode == 2 and "CHANGELOG_SAVE_MODE = 1 instead of 2" in result.stderr, result.stderr
+        assert not list(root.glob("*output*"))
+        assert "HDD_FSYNC_BEFORE_CLOSE = 0" in run_partita(service, "doctor", "--storage", root / "storage").stdout
+        (root / ACCEPTANCE_NAME).touch()
+        assert run_partita(service, "run", root / "job.sql", "--slots", 1).returncode == 0
+
+
+def test_one_chunkserver_that_does_not_sync_is_named(tmp_path, monkeypatch):
+    run = subprocess.run  # No server reports the flag of chattr, which needs ext4.
+    monkeypatch.setattr(subprocess, "run", lambda command, **options: command[0] == "chattr" or run(command, **options))
+    monkeypatch.setattr("os.sync", lambda: None)
+    with start_service(tmp_path / "moosefs", is_durable=True) as (service, root):
+        assert run_partita(service, "run", root / "job.sql", "--slots", 1).returncode == 0
+        replace(service, is_durable=False).start_chunkserver(2)
+        wait_until(lambda: service.count_ready_disks() == 3, "the third chunkserver")
+        result = run_partita(service, "run", root / "job.sql", "--slots", 1, "--overwrite")
+        assert result.returncode == 2 and ":9424 has HDD_FSYNC_BEFORE_CLOSE = 0" in result.stderr, result.stderr
