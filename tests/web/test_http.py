@@ -1,6 +1,9 @@
+import asyncio
+import contextlib
 import http.client
 import json
 import os
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +14,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from partita.driver.web.metrics import format_metrics
+from partita.driver.web.server import serve_web
 from partita.model.job import Expiration, Failure
 from partita.model.status import JobStatus
 from partita.storage.cluster import load_secret
@@ -69,7 +73,10 @@ def test_loopback_request_needs_the_token_and_the_secret_is_refused(web_cluster:
 
 
 NAMESPACE_CLIENT = """
-import http.client, re, subprocess, sys
+import asyncio
+import contextlib
+import http.client
+import socket, re, subprocess, sys
 from pathlib import Path
 from tests.support.cluster import Cluster
 
@@ -120,3 +127,17 @@ def test_records_show_the_outcome_of_a_job_whose_driver_stored_no_status(tmp_pat
         cluster.wait_for_workers(0)
         records = json.loads(send_request(cluster.get_status().driver.web_url, "/api/jobs/old/records")[1])
     assert (records["status"]["state"], records["status"]["error"]["message"]) == ("failed", "the cause")
+
+
+def test_malformed_request_does_not_log_the_token(caplog: pytest.LogCaptureFixture) -> None:
+    async def send_malformed_request() -> bytes:
+        listener = socket.create_server(("127.0.0.1", 0))
+        async with serve_web(listener, lambda: b"secret", lambda: None):
+            reader, writer = await asyncio.open_connection(*listener.getsockname())
+            writer.write(b"GET /?token=0123abcd other HTTP/1.1\r\n\r\n")
+            with contextlib.closing(writer):
+                return await reader.read()
+
+    caplog.set_level("DEBUG")
+    assert b" 400 " in asyncio.run(send_malformed_request())
+    assert "0123abcd" not in caplog.text

@@ -11,12 +11,16 @@ from importlib.metadata import version
 
 from partita.client.discovery import open_storage
 from partita.control.client import DriverClient
+from partita.files.posix import acl
 from partita.model.errors import PartitaError, UsageError
 from partita.model.record import Record
 from partita.model.status import count_resource_units
 from partita.model.units import format_size
 from partita.model.version import __version__
 from partita.storage import layout
+from partita.storage.cluster import load_secret
+from partita.storage.file_modes import StorageWriters
+from partita.storage.moosefs import check_durability
 from partita.storage.mount import probe_mount
 from partita.storage.posix import PosixStorage
 from partita.worker.resources import choose_slots
@@ -80,7 +84,9 @@ def _check_free_space(directory: str) -> str:
 def _check_mount(storage: PosixStorage) -> str:
     started_at = time.monotonic()
     probe_mount(storage)
-    return f"link and directory rename are exclusive (probe: {(time.monotonic() - started_at) * 1000:.0f} ms)"
+    probe_seconds = time.monotonic() - started_at
+    check_durability(storage)
+    return f"link and directory rename are exclusive (probe: {probe_seconds * 1000:.0f} ms)"
 
 
 def _check_secret(storage: PosixStorage) -> str:
@@ -90,7 +96,29 @@ def _check_secret(storage: PosixStorage) -> str:
         raise UsageError(f"{path} has mode {mode:o}, so any user can control the cluster. Run chmod o= on it.")
     if not os.access(path, os.R_OK):
         raise UsageError(f"cannot read {path}. Ask to join the group of the storage directory.")
+    load_secret(storage)
+    if readers := _list_other_readers(path, StorageWriters.read_from_directory(storage.directory)):
+        raise UsageError(
+            f"{', '.join(readers)} can read {path}, and so control the cluster, but may not write to the storage "
+            "directory. Remove that permission with chmod or setfacl."
+        )
     return f"mode {mode:o}"
+
+
+def _list_other_readers(path: str, writers: StorageWriters) -> list[str]:
+    """Returns the users and groups that may read path and are not among writers."""
+    status = os.stat(path)
+    if not status.st_mode & stat.S_IRGRP:  # With an ACL, this is its mask.
+        return []
+    permitted: set[tuple[int, int | None]] = {(entry.tag, entry.qualifier) for entry in writers.named_entries}
+    permitted |= {(acl.ACL_USER, writers.owner[0]), (acl.ACL_GROUP, writers.shared_group_id)}
+    entries = acl.read_acl(path) or [acl.AclEntry(acl.ACL_OWNING_GROUP, os.R_OK)]
+    readers = {
+        (acl.ACL_GROUP, status.st_gid) if entry.tag == acl.ACL_OWNING_GROUP else (entry.tag, entry.qualifier)
+        for entry in entries
+        if entry.permissions & os.R_OK and entry.tag in (acl.ACL_USER, acl.ACL_OWNING_GROUP, acl.ACL_GROUP)
+    }
+    return [f"{'user' if tag == acl.ACL_USER else 'group'} {number}" for tag, number in sorted(readers - permitted)]
 
 
 def _check_driver(storage: PosixStorage) -> str:

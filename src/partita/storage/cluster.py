@@ -1,5 +1,6 @@
 """The records through which the nodes of a cluster find and authenticate each other."""
 
+import re
 import secrets
 from contextlib import suppress
 
@@ -10,6 +11,8 @@ from partita.storage.crash_points import CrashPoint
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
 from partita.storage.records import create_exclusively, decode_record, encode_record, replace_file
 from partita.storage.reserve import NO_SPACE_ERRNOS, link_reserved_block
+
+_SECRET_FORMAT = re.compile(rb"[0-9a-fA-F]{64}\s*")
 
 
 @translate_storage_errors()
@@ -113,7 +116,7 @@ def load_secret(storage: Storage) -> bytes:
     Its owner can read it, and so can the group of a group-writable storage directory.
     """
     try:
-        return read_if_present(storage, layout.SECRET_PATH) or create_exclusively(
+        secret = read_if_present(storage, layout.SECRET_PATH) or create_exclusively(
             storage, layout.SECRET_PATH, secrets.token_hex(32).encode(), is_secret=True
         )
     except PermissionError as error:
@@ -121,3 +124,9 @@ def load_secret(storage: Storage) -> bytes:
             f"cannot read the cluster's secret {error.filename}: permission denied. "
             "Ask the operator to add you to the group of the storage directory."
         ) from error
+    if not _SECRET_FORMAT.fullmatch(secret):
+        raise UsageError(
+            f"the cluster's secret {storage.get_real_path(layout.SECRET_PATH)} has {len(secret)} bytes that are not 64 "
+            "hexadecimal digits, as after an incomplete restore. Remove it, and restart all nodes."
+        )
+    return secret

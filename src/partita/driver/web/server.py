@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import socket
 from collections.abc import AsyncIterator, Callable
@@ -10,6 +11,7 @@ from importlib import resources
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from partita.control.descriptors import get_accept_batch_size, get_unauthenticated_connection_limit
@@ -42,6 +44,10 @@ _MAX_LISTED_JOB_COUNT = 500
 _RECORDS_TIMEOUT_SECONDS = 5.0
 _LOST_WORKER_ALERT_SECONDS = 3600.0
 
+_logger = logging.getLogger(__name__)
+# The error of a malformed request quotes it, with its token.
+_logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
+
 
 @contextlib.asynccontextmanager
 async def serve_web(
@@ -61,7 +67,7 @@ async def serve_web(
             web.get("/api/jobs/{job_id}/records", routes.get_job_records),
         ]
     )
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    runner = web.AppRunner(application, access_log=None, logger=_logger, shutdown_timeout=0.1)
     await runner.setup()
     try:
         create_handler = partial(_create_handler, runner)
