@@ -94,7 +94,7 @@ def test_mistakes_are_reported_before_a_job_runs(
         pages.filter("ulr = 'a'")
     with pytest.raises(partita.PlanningError, match="the columns are id, url"):
         pages.repartition(hash_by="ulr")
-    with pytest.raises(partita.UsageError, match=r"\{page\}, but no such argument"):
+    with pytest.raises(partita.UsageError, match=r"no value for \{page\}, and does not use the given pages"):
         session.sql("FROM {page}", pages=pages)
     with pytest.raises(partita.UsageError, match="2 statements"):
         session.sql("SELECT 1; SELECT 2")

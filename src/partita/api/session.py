@@ -16,7 +16,7 @@ from partita.api.job import Job, JobLauncher
 from partita.api.partition_check import check_partial_query
 from partita.client.request import JobRequest
 from partita.client.watchdog import call_unless_blocked
-from partita.duckdb_adapter.variables import substitute_variables
+from partita.duckdb_adapter.variables import check_variable_names, substitute_variables
 from partita.model.errors import UnsupportedQueryError, UsageError
 from partita.model.functions import DEFAULT_MAX_ERROR_SHARE
 from partita.model.settings import JobSettings
@@ -80,8 +80,6 @@ class Session:
         """
         catalog, options = self._context.catalog, parse_function_options(version, memory=memory)
         name, columns = catalog.generate_function_name("read_files"), describe_arrow_schema(catalog.connection, schema)
-        if [column.name for column in columns] != schema.names:
-            raise UsageError(f"schema has the fields {schema.names}: their names must differ in more than case")
         catalog.add_function(
             partial(build_generator_function, name, generator, columns, schema, resolve_file_paths(files), options)
         )
@@ -264,7 +262,7 @@ class Session:
         datasets = {str(index): dataset for index, dataset in enumerate(positional_datasets)}
         datasets |= {name: value for name, value in arguments.items() if isinstance(value, Dataset)}
         self._check_ownership(datasets)
-        query = _substitute_values(query, {name: value for name, value in arguments.items() if name not in datasets})
+        query = _substitute_values(query, arguments)
         view_names: dict[str, str] = {}
         for name in datasets:
             # Under one name, a subquery's table would hide the outer table from a correlated column.
@@ -276,7 +274,11 @@ class Session:
 
 
 def _substitute_values(text: str, variables: Mapping[str, object]) -> str:
-    return substitute_variables(text, {name: str(value) for name, value in variables.items()})
+    """Leaves the placeholders of datasets."""
+    values = {name: str(value) for name, value in variables.items() if not isinstance(value, Dataset)}
+    substituted_text = substitute_variables(text, values)
+    check_variable_names(text, variables)
+    return substituted_text
 
 
 def _choose_bucket_columns(dataset: Dataset) -> tuple[str, ...]:

@@ -186,12 +186,13 @@ def apply_definitions(text: str, arguments: argparse.Namespace) -> "tuple[str, t
     """Returns the script and the functions that the options of add_definition_options give. Imports DuckDB."""
     from pathlib import Path
 
-    from partita.duckdb_adapter.variables import substitute_variables
+    from partita.duckdb_adapter.variables import check_variable_names, substitute_variables
 
     variables = dict(arguments.var)
     if conflicts := [name for name, value in arguments.var if variables[name] != value]:
         raise UsageError(f"--var {conflicts[0]} has two different values: give it once")
     script = substitute_variables(text, variables)
+    check_variable_names(text, variables)
     if arguments.functions is None:
         return script, ()
     from partita.api.function_file import load_functions

@@ -2,12 +2,15 @@
 
 import bisect
 import re
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
 
 from partita.duckdb_adapter.tokens import Token, tokenize
 from partita.model.errors import UsageError
 
 PLACEHOLDER = re.compile(r"\{([^\W\d][\w-]*)\}")
+_UNICODE_PROPERTY = re.compile(r"\\[pPx]\{\w+\}")
+"""Of a regular expression, such as \\p{L}."""
 _NUMBER = re.compile(r"-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?")
 _UNICODE_SPACE = re.compile("[\u00a0\u2000-\u200b\u202f\u205f\u2060\u3000\ufeff]")
 """Before DuckDB parses a script, it replaces these by spaces wherever it takes them to be outside quotes."""
@@ -34,6 +37,21 @@ def substitute_variables(text: str, variables: Mapping[str, str]) -> str:
         return _escape_value(name, variables[name], token, token.start in escape_string_starts)
 
     return PLACEHOLDER.sub(format_replacement, text)
+
+
+def check_variable_names(text: str, names: Collection[str]) -> None:
+    """Refuses a placeholder without a value if text does not use one of names, which then may be misspelled."""
+    if not names:
+        return
+    comments = " ".join(token.text for token in tokenize(text) if token.kind == "comment")
+    placeholders = Counter(PLACEHOLDER.findall(_UNICODE_PROPERTY.sub("", text)))
+    placeholders -= Counter(PLACEHOLDER.findall(_UNICODE_PROPERTY.sub("", comments)))
+    unused_names = [name for name in names if name not in placeholders and f"\\p{{{name}}}" not in text]
+    if unused_names and (open_names := [name for name in placeholders if name not in names]):
+        raise UsageError(
+            f"the script has no value for {{{open_names[0]}}}, and does not use the given {', '.join(unused_names)}. "
+            f"Correct the name, or omit what is unused if {{{open_names[0]}}} is meant as text."
+        )
 
 
 def _remove_ambiguous_quotes(text: str) -> str:

@@ -142,6 +142,8 @@ def describe_arrow_schema(connection: duckdb.DuckDBPyConnection, schema: Any) ->
         raise UsageError(f"schema is {schema!r}: it must be a pyarrow.Schema with at least one field")
     with translate_duckdb_errors():
         relation = connection.from_arrow(schema.empty_table())
+    if relation.columns != schema.names:
+        raise UsageError(f"schema has the fields {schema.names}: their names must differ in more than case")
     return list(map(Column, relation.columns, map(str, relation.types)))
 
 
