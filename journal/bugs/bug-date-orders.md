@@ -53,3 +53,6 @@ four digits. Only such dates cost JSON reads. Their files stay out of the file c
 A scan of a 170 MB union took 2.4 s instead of 1.7 s with ISO dates, and 5.0 s instead of 2.3 s with day-first ones (best of 2, busy machine).
 
 **Tests.** `tests/sources/test_date_orders.py`
+
+**Later.** The open case no longer occurs. A month-first file with 200 ambiguous dates and one other, after a sampled day-first file, fails the
+job under `ignore_errors` (`tests/formats/test_csv_ambiguous_values.py`). If both files are sampled, the column is text.

@@ -20,3 +20,5 @@ names the two cannot be told apart.
 0.47 to 0.49 s. Nanosecond timestamps need a stated type.
 
 **Test.** `tests/sources/test_changed_values.py`
+
+**Later.** The limit above no longer holds: a column of only `no` is refused under any name (`tests/formats/test_csv_ambiguous_values.py`).

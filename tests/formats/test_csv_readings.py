@@ -71,8 +71,6 @@ def test_first_line_of_a_list_is_never_dropped(contents, query):
         (["page\na.test\n"], "SELECT page FROM '0.csv'"),
         (["url\nhttps://a.test/\n"], "FROM '0.csv'"),
         (["blocked_host\na.test\n"], "SELECT count(*) FROM '0.csv'"),
-        (["name,city\nAda,Paris\n"], "FROM '0.csv'"),
-        (["name,city\nAda,Paris\n"], "SELECT count(*) FROM '0.csv'"),
         (["name,city\nAda,Paris\n"], "SELECT name, #2 AS town FROM '0.csv'"),
         (["Host name,Reason\na.test,spam\n"], "FROM '0.csv' AS t(x, y)"),
         (["Bad word\nspam\n"], """SELECT upper("bad WORD") AS term FROM '0.csv'"""),
@@ -168,7 +166,7 @@ def test_doubled_quote_proves_the_quoting_of_the_other_files():
 
 def test_explain_prints_the_chosen_reading(tmp_path):
     write_files("csv", 'spam\ten\nscam\t"#de"\n')
-    Path("job.sql").write_text("COPY (FROM '0.csv') TO 'output' (FORMAT parquet)")
+    Path("job.sql").write_text("COPY (SELECT spam, en FROM '0.csv') TO 'output' (FORMAT parquet)")
     output = run_command("explain", "job.sql", cwd=tmp_path).stdout
     assert "header = true" in output
     assert "quote = '\"'" in output

@@ -261,3 +261,11 @@ def test_whole_json_value_has_a_key_named_json(tmp_path, monkeypatch, option):
     monkeypatch.chdir(tmp_path)
     text_input.write_files("json", '{"json": {"b": 1}, "a": 2}\n')
     assert text_input.run_query(f"FROM read_json('0.json', records = {option})") == [({"json": {"b": 1}, "a": 2},)]
+
+
+def test_filter_with_a_list_aggregate_of_a_hive_key_does_not_stop_the_cast_in_the_reader(tmp_path):
+    (tmp_path / "p=1").mkdir()
+    (tmp_path / "p=1/input.csv").write_text("k,x\n1,2.50\n")
+    query = "SELECT x::VARCHAR AS x FROM ROWS WHERE list_sum([p]) = 1 UNION ALL SELECT x::VARCHAR FROM ROWS"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)".replace("ROWS", f"'{tmp_path}/*/input.csv'"))
+    assert read_output(tmp_path / "output")[1] == [("2.50",)] * 2

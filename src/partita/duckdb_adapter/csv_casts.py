@@ -200,11 +200,12 @@ def _is_optional_filter(table_filter: Json) -> bool:
 
 
 def _find_references(node: Any) -> set[int]:
+    """A lambda's body and a function's own data, such as the aggregate of list_aggr, refer to other scopes."""
     if isinstance(node, dict):
         return (
             {node["index"]}
             if node.get("type") == "BOUND_REF"
-            else _find_references(list((node | {"lambda_expr": None}).values()))
+            else _find_references(list((node | {"lambda_expr": None, "function_data": None}).values()))
         )
     return set().union(*map(_find_references, node)) if isinstance(node, list) else set()
 

@@ -42,7 +42,7 @@ class CsvFormat(TextFormat):
         script_names: Collection[str],
         output_names: Collection[str],
     ) -> list[str]:
-        """A table of several text columns is refused only if the script reads one by position or under an alias."""
+        """Refuses a first line of words that nothing proves to be a header."""
         dialect = parse_dialect_options(source.options)
         columns = source.columns[: len(dialect.header_names)]
         names = {fold_case(column.name) for column in columns}
@@ -50,16 +50,13 @@ class CsvFormat(TextFormat):
         if not (source.call and dialect.header and is_text and names.isdisjoint(script_names)):
             return []
         stated = StatedOptions(connection, source.call.options)
-        is_renamed = any(source.field_usage.includes((name,)) for name in names) and names.isdisjoint(output_names)
         if stated.header is not None or stated.names or not (header := find_unproven_header(paths, dialect)):
             return []
         path, line = header
-        if len(names) == 1 or is_renamed or "column0" in script_names:
-            raise PlanningError(
-                f"input file {path} is unusable: {line} may be a row or a header, and the script names no such "
-                "column. Pass header = false or header = true, or name the column."
-            )
-        return [f"{line} of {path!r} is read as the header. Pass header = false if it is a row, or else header = true."]
+        raise PlanningError(
+            f"input file {path} is unusable: {line} may be a row or a header, and the script names no such column. "
+            "Pass header = false or header = true, or name the column."
+        )
 
     def select_duckdb_options(self, source: Source) -> Mapping[str, str]:
         return {name: text for name, text in source.options.items() if name not in _INTERNAL_OPTIONS}

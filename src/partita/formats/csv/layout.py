@@ -127,10 +127,14 @@ def _is_sentence(head: Head, table: Sequence[Record]) -> bool:
 
 
 def check_delimiter(head: Head, dialect: Dialect) -> None:
-    """Refuses a file in which no record has the delimiter of dialect, and all have another equally often."""
+    """Refuses a file in which no record has the delimiter of dialect, and all have another equally often.
+
+    Under a dialect of one column each line is a valid row. DuckDB then divides only at a comma.
+    """
     if not drop_single_fields(head.records):
         texts = [record.text for record in head.records if not head.grammar.is_quoted(record.text)]
-        for delimiter in DELIMITER_CANDIDATES if len(texts) == len(head.records) else ():
+        candidates = DELIMITER_CANDIDATES if dialect.delim else (",",)
+        for delimiter in candidates if len(texts) == len(head.records) else ():
             counts = {text.count(delimiter.encode()) for text in texts}
             if len(counts) == 1 and counts != {0}:
                 raise ValueError(
