@@ -533,3 +533,19 @@ def test_try_does_not_hide_an_invalid_result(session, value, return_type):
     session.create_function("compute", lambda _: value, ["BIGINT"], return_type)
     with pytest.raises(partita.JobFailedError, match="its result is invalid"):
         session.sql("SELECT TRY(compute(range)) FROM range(3)").to_arrow()
+
+
+def test_map_batches_refuses_names_that_differ_only_in_case(session):
+    with pytest.raises(partita.UsageError, match="must differ in more than case"):
+        session.sql("FROM range(1)").map_batches(lambda batch: batch, pa.schema(dict.fromkeys(["id", "ID"], pa.int8())))
+
+
+def test_arrow_function_receives_a_uhugeint_unchanged_or_fails(session):
+    def format_numbers(numbers):
+        return [str(number) for number in numbers.to_pylist()]
+
+    session.create_function("format_numbers", format_numbers, ["UHUGEINT"], "VARCHAR", kind="arrow")
+    query = "SELECT format_numbers('{number}'::UHUGEINT + range::UHUGEINT) FROM range(1)"
+    assert session.sql(query, number=2**127 - 1).to_arrow()[0].to_pylist() == [str(2**127 - 1)]
+    with pytest.raises(partita.JobFailedError, match=f"cannot receive the value {2**127}"):
+        session.sql(query, number=2**127).to_arrow()

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from partita.api.catalog import Catalog
-from partita.api.definition import Definition, SqlValue, format_column_list, format_script
+from partita.api.definition import Definition, SqlValue, format_script
 from partita.api.error_messages import use_parameter_names
 from partita.api.job import Job, JobLauncher
 from partita.api.query_results import (
@@ -129,8 +129,9 @@ class Dataset:
         name, paths = catalog.generate_function_name("map_batches"), resolve_file_paths(files)
         arguments = catalog.connection, name, function, self.definition.columns, schema, paths, options
         catalog.add_function(partial(build_batch_function, *arguments))
-        call = f"{name}(struct_pack({format_column_list(list(self.schema))}))"
-        return self._derive(f"SELECT result.* FROM (SELECT unnest({call}) AS result FROM {self.definition.view_name})")
+        # Unlike a list of columns, the whole row also selects those that only a later input file has.
+        results = f"SELECT unnest({name}(__partita_row)) AS result FROM {self.definition.view_name} AS __partita_row"
+        return self._derive(f"SELECT result.* FROM ({results})")
 
     def write_parquet(
         self,
@@ -217,10 +218,12 @@ class Dataset:
         store_casts, restore_casts = [], []
         for column in self.definition.columns:
             name = quote_identifier(column.name)
-            stored_type = choose_stored_type(connection, connection.sqltype(column.type))
-            store_casts.append(f"CAST({name} AS {stored_type}) AS {name}")
+            data_type = connection.sqltype(column.type)
+            if (stored_type := choose_stored_type(connection, data_type)) != data_type:
+                store_casts.append(f"CAST({name} AS {stored_type}) AS {name}")
             restore_casts.append(f"CAST({name} AS {column.type}) AS {name}")
-        stored = self.select(*store_casts)
+        # The checks of the input would take a list of columns, or a cast to JSON, for the user's choice.
+        stored = self.select(f"* REPLACE ({', '.join(store_casts)})") if store_casts else self
         return stored.fetch_result(lambda relation: fetch(relation.project(", ".join(restore_casts))))
 
     def explain(self) -> str:

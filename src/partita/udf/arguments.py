@@ -36,13 +36,19 @@ _SCALAR_CONDITIONS = {
     f"THEN {_VARIANT_CHECK_NAME}({{0}}, {{0}}::JSON) END",
 }
 """By type id, the condition under which DuckDB changes the value {0}."""
-_ARROW_CONDITIONS = {"interval": f"abs(hour({{0}})) > {2**63 // (3600 * 10**9)}"}
+_ARROW_CONDITIONS = {
+    "interval": f"abs(hour({{0}})) > {2**63 // (3600 * 10**9)}",
+    "uhugeint": f"{{0}} >= '{2**127}'::UHUGEINT",
+}
 """arrow_arguments.py detects an overflow within the last hour of the range."""
 _SCALAR_REMEDY = (
     "Python's types have no nanoseconds, infinite dates or months. Cast nanoseconds to TIMESTAMP, declare the "
     "parameter as VARCHAR and cast the argument, or use kind='arrow'."
 )
-_ARROW_REMEDY = "Arrow cannot hold an INTERVAL whose time part exceeds 292 years. Cast it to VARCHAR first."
+_ARROW_REMEDY = (
+    "Arrow cannot hold an INTERVAL whose time part exceeds 292 years, or a UHUGEINT of 2**127 or more. "
+    "Cast it to VARCHAR first."
+)
 
 
 def format_checking_macro(function: PythonFunction, name: str, types: Sequence[DuckDBPyType]) -> str | None:

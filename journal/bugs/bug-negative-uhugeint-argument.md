@@ -1,0 +1,12 @@
+# An Arrow function received a UHUGEINT as a negative number
+
+**Status: fixed. Found by** a tester of the clients (a model).
+
+**Symptom.** Half of all `md5_number` values arrived as the value minus 2^128.
+
+**Cause.** DuckDB exports the type as a signed decimal.
+
+**Fix.** Such a value fails the job, like an interval that Arrow cannot hold. DuckDB cannot import a wider decimal, so `map_batches` could not return
+one. `to_arrow` still returns DuckDB's own export.
+
+**Test.** `test_arrow_function_receives_a_uhugeint_unchanged_or_fails` in `tests/api/test_function_results.py`.
