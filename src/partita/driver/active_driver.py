@@ -362,7 +362,7 @@ class ActiveDriver:
         try:
             if uses_subprocess:
                 return self._subprocesses.run_command(command)
-            return run_storage_command(self.storage, command)
+            return run_storage_command(self.storage, command, time.time() - self.get_time())
         except Exception as error:
             if not isinstance(command, ReadHistory | PublishOutput | FailJob | FinalizeJob):
                 raise

@@ -6,6 +6,8 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from partita.driver.state_commands import try_publish_run, try_trim_state
 from partita.model.errors import (
     CorruptRecordError,
@@ -42,10 +44,15 @@ from partita.storage.state.removal import purge_runs
 from partita.storage.state.selection import commit_selection
 
 
-def run_storage_command(storage: Storage, command: commands.StorageCommand) -> events.StorageEvent:
-    """Block until the command ends. A storage error is returned as an event, and the command may then be repeated."""
+def run_storage_command(
+    storage: Storage, command: commands.StorageCommand, clock_step_seconds: float = 0.0
+) -> events.StorageEvent:
+    """Block until the command ends. A storage error is returned as an event, and the command may then be repeated.
+
+    clock_step_seconds converts the scheduler's times, which never jump, to the system clock that gc compares them with.
+    """
     try:
-        return _run_command(JobStore(storage, command.job_id, command.submission_id), command)
+        return _run_command(JobStore(storage, command.job_id, command.submission_id), command, clock_step_seconds)
     except StorageUnavailableError as error:
         return events.StorageCommandFailed(command, str(error), "unavailable")
     except (
@@ -61,7 +68,7 @@ def run_storage_command(storage: Storage, command: commands.StorageCommand) -> e
         return events.StorageCommandFailed(command, str(error), "unknown_job")
 
 
-def _run_command(store: JobStore, command: commands.StorageCommand) -> events.StorageEvent:
+def _run_command(store: JobStore, command: commands.StorageCommand, clock_step_seconds: float) -> events.StorageEvent:
     match command:
         case commands.ReadHistory():
             return events.HistoryRead(command, store.read_history(command.known_history), store.cached_spec)
@@ -91,7 +98,7 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
         case commands.PublishRun():
             try_publish_run(store, command)
         case commands.TrimState():
-            try_trim_state(store, command)
+            try_trim_state(store, replace(command, now=command.now + clock_step_seconds))
         case commands.ConfirmDefects():
             for path, defect in command.defects.items():
                 check_bad_file_unchanged(path, defect)
@@ -127,7 +134,7 @@ def _run_command(store: JobStore, command: commands.StorageCommand) -> events.St
             return events.HistoryRead(command, publish_output(store, store.read_spec(), command.history))
         case commands.FailJob():
             _try_write_status(store, command.history, command.status)
-            failure = Failure(command.message, command.decided_at)
+            failure = Failure(command.message, command.decided_at + clock_step_seconds)
             return events.HistoryRead(command, fail_job(store, command.history, failure))
         case commands.FinalizeJob():
             if command.status is not None:
