@@ -1,9 +1,12 @@
 import os
+import time
 from unittest import mock
 
 import pytest
 
+from partita.model.job import Cancellation
 from partita.storage import layout
+from partita.storage.garbage_collection import collect_garbage
 from partita.storage.hot_key_values import append_hot_key_values, create_value_file, read_hot_key_values
 from partita.storage.mount import initialize_storage
 from tests.support.jobs import create_job
@@ -35,3 +38,13 @@ def test_a_later_task_appends_a_value_whose_append_failed(store):
     create_value_file(store, None)
     append_hot_key_values(store, "stage0", {7: "hot value"})
     assert read_hot_key_values(store) == {"stage0": {7: "hot value"}}
+
+
+def test_gc_removes_the_values_after_the_retention_period(store, tmp_path):
+    create_value_file(store, None)
+    append_hot_key_values(store, "stage0", {7: "hot value"})
+    store.commit_latest_decision(Cancellation(decided_at=time.time()))
+    collect_garbage(store.storage, time.time())
+    assert read_hot_key_values(store) == {"stage0": {7: "hot value"}}
+    collect_garbage(store.storage, time.time(), retention_seconds=0)
+    assert not [path for path in tmp_path.rglob("*") if path.is_file() and b"hot value" in path.read_bytes()]

@@ -122,7 +122,8 @@ def _holds_replaced_files(storage: Storage, record_directory: str, name: str) ->
 
 
 def _is_job_detail(name: str) -> bool:
-    return name.startswith((layout.LISTINGS_NAME, layout.LOG_PREFIX)) or name.endswith(layout.TEMPORARY_SUFFIX)
+    prefixes = layout.LISTINGS_NAME, layout.LOG_PREFIX, layout.HOT_KEY_VALUES_NAME
+    return name.startswith(prefixes) or name.endswith(layout.TEMPORARY_SUFFIX)
 
 
 def _collect_job(store: JobStore, now: float, retention_seconds: float, force: bool, report: CollectionReport) -> None:

@@ -27,6 +27,17 @@ def has_commit_mark(storage: FileTree, directory: str) -> bool:
     return False
 
 
+def is_discarded(table: FileTree, version: int) -> bool:
+    """Whether the mark of version was removed, which discards a version that has no log entry."""
+    names = list_if_present(table, log.DATA_DIRECTORY)
+    commits = (commit for commit in log.parse_commit_directories(names, version) if commit[0] == version)
+    directories = [log.get_commit_directory(*commit) for commit in commits]
+    headers = filter(None, (find_manifest_header(table, directory) for directory in directories))
+    return not any(has_commit_mark(table, directory) for directory in directories) and any(
+        header.format_version >= _FIRST_MARKED_FORMAT for header in headers
+    )
+
+
 def find_later_commit(
     storage: FileTree, table_path: str, min_version: int, ignored_job_id: str
 ) -> tuple[int, str] | None:

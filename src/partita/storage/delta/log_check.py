@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from partita.model.table import HIDDEN_COLUMN_PREFIX, TableFile
 from partita.storage.delta import log
-from partita.storage.delta.commit_mark import has_commit_mark
+from partita.storage.delta.commit_mark import has_commit_mark, is_discarded
 from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, identify_vector, read_snapshot
 from partita.storage.interface import FileTree, list_if_present, read_if_present
 from partita.storage.output_manifest import find_output_manifest
@@ -119,6 +119,13 @@ def _check_checkpoint(table: FileTree, snapshot: TableSnapshot) -> Iterator[_Dam
     """
     listing, is_damaged = log.list_log(table, ""), False
     base_version = version = log.find_checkpoint_version(table, listing, snapshot.version)
+    if version > max(listing.versions, default=-1) and is_discarded(table, version):
+        description = (
+            f"{listing.checkpoints[version][0]}: keeps the discarded version {version} current, "
+            "until that file and _last_checkpoint are removed"
+        )
+        yield _Damage(version, description, f"To keep the version instead, restore {log.get_entry_path('', version)}.")
+        return
     for _ in range(2):
         if base_version < 0:
             break

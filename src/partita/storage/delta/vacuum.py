@@ -8,10 +8,11 @@ because its writer may not have learned yet that it committed.
 import math
 import os
 import re
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from itertools import chain
+from itertools import chain, starmap
 
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.errors import UsageError
@@ -135,7 +136,23 @@ def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
         raise UsageError(f"cannot remove {error.filename}: {error.strerror}. Run vacuum as its owner.") from error
     sizes = [size for size in results if size is not None]
     unreferenced_paths = _find_unreferenced_files(table, other_names, needed_paths, cutoff_time)
+    unreferenced_paths += _find_discarded_files(table, directory_names, latest.version, entry_paths[-1], cutoff_time)
     return VacuumReport(versions[max(index, 0)], latest.version, len(sizes), sum(sizes), unreferenced_paths)
+
+
+def _find_discarded_files(
+    table: FileTree, directory_names: Iterable[str], latest_version: int, entry_path: str, cutoff_time: float
+) -> tuple[str, ...]:
+    """Return the data files of later versions that precede the latest entry, so that no running job wrote them."""
+    commits = (item for item in log.parse_commit_directories(directory_names, sys.maxsize) if item[0] > latest_version)
+    paths = []
+    for directory in starmap(log.get_commit_directory, commits):
+        max_time = min(cutoff_time, table.get_info(entry_path).modified_at)
+        for name in sorted(_list_names(table, directory)):
+            with suppress(FileNotFoundError):
+                if name.endswith(log.DATA_SUFFIX) and table.get_info(f"{directory}/{name}").modified_at < max_time:
+                    paths.append(f"{directory}/{name}")
+    return tuple(paths)
 
 
 def _find_unreferenced_files(
