@@ -24,3 +24,6 @@ not: the retry does that for a faulty machine, and the user for the file.
 
 **What the rule admits.** If only 5% of the rows need the missing model, they become counted NULLs, as the documented limit allows.
 `max_error_share=0` leaves 10 in the job. Under `TRY`, DuckDB repeats a failed vector row by row, and both passes count as calls.
+
+**An error that would not repeat** also becomes NULL within the limit (`tests/known_issues/test_transient_errors.py`). Only a second call on
+another machine could show that, at the cost in the table above, and a fault of all machines would still pass.

@@ -20,3 +20,6 @@ would reject those too.
 also calls, takes 25 instead of 14 us for one run, and 78 instead of 89 us for four bit-packed ones.
 
 **Test.** `tests/execution/test_page_levels.py`.
+
+**No fix closes the limit.** A damaged page that is still valid equals the intact page of other values. The expected failure is
+in `tests/known_issues/test_undetected_damage.py`.

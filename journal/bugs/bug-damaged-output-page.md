@@ -21,3 +21,6 @@ The interval from a task's verification to the publication stays open for large 
 
 **Test.** `tests/known_issues/test_damaged_output.py`, in which only the large output's page is still an expected failure. The fake
 executor of the scheduler tests now reports real checksums, and reorders its rows where it used to invent another checksum.
+
+**No fix closes it.** Whichever read comes last, damage can follow it, and is then the same as damage after the commit. The expected failure is
+in `tests/known_issues/test_undetected_damage.py`.

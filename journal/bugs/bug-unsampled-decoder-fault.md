@@ -14,3 +14,6 @@ of 1.56 GB.
 that DuckDB decodes has no second decoder, and the operators run once.
 
 **Test.** `tests/known_issues/test_unsampled_rows.py`. In its control, the sample of a large job detects the fault.
+
+**No fix closes it**, for the reasons above. The expected failure is
+in `tests/known_issues/test_undetected_damage.py`.
