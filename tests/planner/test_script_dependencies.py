@@ -83,6 +83,11 @@ def test_variable_from_a_table_is_read_in_any_spelling(query):
         f"{COUNT} SET VARIABLE m = (FROM query('SELECT getvariable' || ' (''n'')'))",
         f"{COUNT} SET VARIABLE n = 3; SET VARIABLE m = (SELECT sum(range)::BIGINT FROM range(getvariable('n')))",
         f"{COUNT} SET VARIABLE m = pages",
+        f"{COUNT} SET VARIABLE n = DEFAULT; SET VARIABLE m = coalesce(getvariable('n'), 1)",
+        f"{COUNT} SET VARIABLE m = "
+        "(WITH RECURSIVE r(i) AS (SELECT 1 UNION SELECT i % 4 + 1 FROM r) SELECT max(i) FROM r)",
+        f"{COUNT} CREATE TABLE t (a INTEGER, b INTEGER DEFAULT getvariable('n')); INSERT INTO t (a) VALUES (1);"
+        "SET VARIABLE m = (SELECT b FROM t)",
         f"{COUNT} SET VARIABLE m = (SELECT strlen(content) FROM read_text('pages.csv'))",
         f"SET VARIABLE n = 5; SET VARIABLE m = getvariable('n') * 2; {COUNT}",
         "CREATE MACRO year_of(day) AS extract(year FROM day); SET VARIABLE m = year_of(DATE '2020-02-03')",
@@ -101,12 +106,25 @@ def test_variable_has_the_value_that_duckdb_computes(statements):
         ("(SELECT count(*) FROM query('FROM system.main.duckdb' || '_variables()'))", "duckdb_variables"),
         ("(SELECT count(*) FROM pragma_storage_info('pages'))", "pragma_storage_info"),
         ("(SELECT count(*) FROM (SHOW TABLES))", "table function duckdb_"),
+        ("current_setting('threads')", "describes a single process"),
         ("system.main.getvariable('n') IS NULL", r"write getvariable\('name'\)"),
         ("(FROM query('SELECT $n'))", r"write getvariable\('name'\)"),
     ],
 )
 def test_variable_that_reads_the_state_of_the_client_is_refused(value, message):
     assert_refused(f"{COUNT} SET VARIABLE m = {value}", "SELECT getvariable('m')", message)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM range(coalesce(TRY(getvariable('n')::BIGINT), 3))",
+        "FROM pages LIMIT coalesce(TRY(getvariable('n')), 3)",
+        "FROM read_csv(coalesce(TRY(getvariable('n')::VARCHAR), 'pages.csv'))",
+    ],
+)
+def test_try_does_not_hide_that_a_variable_is_no_constant(query):
+    assert_refused(COUNT, query, "is not supported")
 
 
 def test_query_that_bypasses_the_placeholder_of_a_variable_is_refused():
@@ -182,8 +200,10 @@ def test_insert_into_a_name_that_a_temporary_view_hides_is_refused():
         ('"current_date" DATE', "VALUES (DATE '2000-01-01')"),
     ],
 )
-def test_default_reads_no_column(columns, rows):
-    statements = f"""CREATE TABLE t ({columns}, loaded_on DATE DEFAULT current_date);
+@pytest.mark.parametrize("default", ["current_date", "get_day()"])
+def test_default_reads_no_column(columns, rows, default):
+    statements = f"""CREATE MACRO get_day() AS current_date;
+        CREATE TABLE t ({columns}, loaded_on DATE DEFAULT {default});
         INSERT INTO t ({columns.split()[0]}) {rows}"""
     assert_matches_duckdb(statements, "SELECT * EXCLUDE (loaded_on), loaded_on > DATE '2020-01-01' AS is_recent FROM t")
 

@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache, partial
 
-from partita.duckdb_adapter.binder import LOCATION_FIELDS, Binder, find_expressions, remove_fields
+from partita.duckdb_adapter.binder import LOCATION_FIELDS, Binder, remove_fields
 from partita.duckdb_adapter.bound_query import BoundQuery, TableKey
 from partita.duckdb_adapter.json_usage import JsonOrigins
 from partita.duckdb_adapter.script import SetupStatement
@@ -119,17 +119,16 @@ class ScriptTables:
 
         A DEFAULT such as current_date would read a column or an alias of that name, so it sees only internal names.
         """
-        default_names = {
-            fold_case(reference["column_names"][0])
-            for reference in find_expressions(list(table.defaults.values()), "COLUMN_REF")
-        }
+        has_default = not table.defaults.keys() <= {column.name for column in columns}
         inputs = {column: f"{HIDDEN_COLUMN_PREFIX}input_{index}" for index, column in enumerate(columns)}
         items = (
             f"CAST(({inputs.get(column) or self._format_default(table, column)}) AS {column.type}) AS "
-            + quote_identifier(HIDDEN_COLUMN_PREFIX * (fold_case(column.name) in default_names) + column.name)
+            + quote_identifier(f"{HIDDEN_COLUMN_PREFIX}output_{column.name}" if has_default else column.name)
             for column in table.columns
         )
-        return f"SELECT {', '.join(items)} FROM ({query}\n) AS {HIDDEN_COLUMN_PREFIX}rows({', '.join(inputs.values())})"
+        sql = f"SELECT {', '.join(items)} FROM ({query}\n) AS {HIDDEN_COLUMN_PREFIX}rows({', '.join(inputs.values())})"
+        names = ", ".join(quote_identifier(column.name) for column in table.columns)
+        return f"FROM ({sql}) AS rows({names})" if has_default else sql
 
     def _cast_values(self, query: str, rows: Sequence[Sequence[Json]], table: _Table, columns: Sequence[Column]) -> str:
         """INSERT casts each value to its column's type, whereas VALUES alone would first find a type for all rows."""

@@ -16,6 +16,8 @@ from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.identifiers import fold_case
 
+_CATALOG_NAME = "__partita_macros"
+"""DuckDB records no dependency on another catalog, so its macros can be replaced after a DEFAULT has used them."""
 _TAG_PREFIX = "__partita_tag_"
 """Followed by a variable's name, it names a second variable, whose type selects the overload of _DISPATCH_NAME."""
 _DISPATCH_NAME = "__partita_dispatch_variable"
@@ -38,7 +40,7 @@ _MAX_VALUES = {
 
 def check_constant_use(error: PlanningError) -> None:
     """Raises a refusal if error means that the binder has evaluated a placeholder."""
-    if "string -> bit conversion" in str(error):
+    if f"Unknown TimeZone '{VARIABLE_PREFIX}" in str(error):
         raise UnsupportedQueryError(
             "A variable from a table where DuckDB needs a constant, as in the argument of a table function,",
             "its value is unknown until the job runs",
@@ -68,8 +70,13 @@ class TableVariables:
 
     def set_variable(self, name: str, sql_type: str, query_index: int) -> None:
         """query_index identifies the query of its value among BoundScript.table_queries."""
+        if not self._variables:
+            self._binder.run_statement(
+                f"DETACH DATABASE IF EXISTS {_CATALOG_NAME}; ATTACH ':memory:' AS {_CATALOG_NAME};"
+                f"SET search_path = 'memory.main,{_CATALOG_NAME}.main';"
+                f"CREATE MACRO {_CATALOG_NAME}.{_PLACEHOLDER_NAME}(value) AS value"
+            )
         variable = self._variables[fold_case(name)] = _Variable(name, sql_type, query_index)
-        self._binder.run_statement(f"CREATE OR REPLACE MACRO {_PLACEHOLDER_NAME}(value) AS value")
         self._define_placeholder(variable, sql_type)
         # Any other variable has a NULL tag, for which DuckDB prefers INTEGER to a struct.
         overloads = "".join(
@@ -79,8 +86,8 @@ class TableVariables:
         self._binder.run_statement(
             f"SET VARIABLE {quote_identifier(name)} = {{{_UNRESOLVED_NAME}: true}};"
             f"SET VARIABLE {quote_identifier(_TAG_PREFIX + name)} = {{{variable.macro_name}: true}};"
-            f"CREATE OR REPLACE MACRO {_DISPATCH_NAME}(tag INTEGER, value) AS value{overloads};"
-            f"CREATE OR REPLACE MACRO getvariable(variable_name) AS {_DISPATCH_NAME}("
+            f"CREATE OR REPLACE MACRO {_CATALOG_NAME}.{_DISPATCH_NAME}(tag INTEGER, value) AS value{overloads};"
+            f"CREATE OR REPLACE MACRO {_CATALOG_NAME}.getvariable(variable_name) AS {_DISPATCH_NAME}("
             f"system.main.getvariable('{_TAG_PREFIX}' || variable_name), system.main.getvariable(variable_name))"
         )
 
@@ -91,7 +98,7 @@ class TableVariables:
 
     def format_disabling_statement(self) -> str:
         """Returns a statement after which each read of these variables fails to bind, or "" if there are none."""
-        return f"DROP MACRO {_PLACEHOLDER_NAME}" if self._variables else ""
+        return f"DROP MACRO {_CATALOG_NAME}.{_PLACEHOLDER_NAME}" if self._variables else ""
 
     def check_resolved(self, sql: str) -> None:
         """Refuses a read of one of these variables that does not call the macro getvariable."""
@@ -162,12 +169,13 @@ class TableVariables:
         return types
 
     def _define_placeholder(self, variable: _Variable, sql_type: str) -> None:
-        """The cast to BIT fails if the binder evaluates it."""
-        value = f"CAST(CAST('{VARIABLE_PREFIX}{variable.query_index}' AS BIT) AS {variable.type})"
+        """If the binder evaluates it, the unknown time zone raises an error that TRY does not suppress."""
+        call = f"system.main.timezone('{variable.macro_name}', TIMESTAMP '2000-01-01')"
+        value = f"CAST(CAST({call} AS BIT) AS {variable.type})"
         self._define_macro(variable, f"{_PLACEHOLDER_NAME}(CAST({value} AS {sql_type}))")
 
     def _define_macro(self, variable: _Variable, body: str) -> None:
-        self._binder.run_statement(f"CREATE OR REPLACE MACRO {variable.macro_name}() AS {body}")
+        self._binder.run_statement(f"CREATE OR REPLACE MACRO {_CATALOG_NAME}.{variable.macro_name}() AS {body}")
 
 
 def _list_argument_types(node: Any, is_in_try: bool = False) -> Iterator[object]:
@@ -175,8 +183,12 @@ def _list_argument_types(node: Any, is_in_try: bool = False) -> Iterator[object]
     match node:
         case {"type": "OPERATOR_TRY"}:
             is_in_try = True
+        case {"return_type": {"id": "BIT"}, "children": [{"children": [{"value": {"value": str(text)}}, _]}]} if (
+            text.startswith(VARIABLE_PREFIX)
+        ):
+            return
         case {"type": "OPERATOR_CAST", "return_type": target, "children": [operand]}:
-            if target["id"] in _WIDTH_KEEPING_TYPES and VARIABLE_PREFIX not in str(operand.get("value")):
+            if target["id"] in _WIDTH_KEEPING_TYPES:
                 yield _get_type(operand, is_exact=True)
         case {"qname": {"path": [*_, name]}, "children": operands, "return_type": _}:
             is_exact = is_in_try or name not in _WIDTH_INSENSITIVE_NAMES

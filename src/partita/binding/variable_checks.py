@@ -7,6 +7,7 @@ from partita.duckdb_adapter.plan_scans import PlanScans
 from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FORMATS
 from partita.duckdb_adapter.references import References
 from partita.duckdb_adapter.script import SetupStatement
+from partita.duckdb_adapter.session_settings import check_readable_setting
 from partita.model.errors import UnsupportedQueryError
 from partita.model.functions import PythonFunction
 from partita.model.identifiers import fold_case
@@ -55,6 +56,8 @@ def check_client_variable(
             "only a job's tasks read Delta tables",
             "write the value as a subquery of the main query",
         )
+    for name in {name for item in references for name in item.setting_names}:
+        check_readable_setting(name or "a computed name")
     # Only tasks can limit the errors of a Python function that TRY suppresses.
     python_names = {fold_case(function.name) for function in functions}
     if any(item.has_try for item in references) and any(item.function_names & python_names for item in references):

@@ -352,9 +352,10 @@ def refuse_construct(construct: str) -> UnsupportedQueryError:
 def find_variable_index(node: bound.Function) -> int | None:
     """Returns the index of the table query for whose value node stands."""
     match node.type, node.children:
-        case "OPERATOR_CAST", [bound.Function(type="OPERATOR_CAST", children=[bound.Constant(value=value)]) as cast]:
-            if cast.return_type.id == "BIT" and str(value.value).startswith(VARIABLE_PREFIX):
-                return int(value.value.removeprefix(VARIABLE_PREFIX))
+        case "OPERATOR_CAST", [bound.Function(type="OPERATOR_CAST", children=[bound.Function() as call]) as cast]:
+            match cast.return_type.id, call.children:
+                case "BIT", [bound.Constant(value=value), _] if str(value.value).startswith(VARIABLE_PREFIX):
+                    return int(value.value.removeprefix(VARIABLE_PREFIX))
     return None
 
 

@@ -6,9 +6,8 @@ from dataclasses import dataclass
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.csv_cast_bounds import walk_plan
 
-_GENERATED_ROW_OPERATORS = frozenset(
-    {"chunk_get", "cte_scan", "delim_get", "dummy_scan", "empty_result", "rec_cte_scan", "rec_rec_cte_scan"}
-)
+_OTHER_LEAF_NAMES = frozenset({"chunk_get", "cte_scan", "delim_get", "dummy_scan", "empty_result", "reset", "seq_scan"})
+"""The operators without children that are no table functions."""
 
 
 @dataclass(frozen=True)
@@ -33,5 +32,5 @@ def find_plan_scans(sql: str, binder: Binder, temporary_statement: str = "") -> 
     scans = [node for node in walk_plan(plan) if not node["children"] or "Filters" in node["extra_info"]]
     return PlanScans(
         frozenset(node["extra_info"]["Table"] for node in scans if node["name"] == "SEQ_SCAN"),
-        frozenset(node["name"].lower() for node in scans) - _GENERATED_ROW_OPERATORS - {"seq_scan"},
+        frozenset(node["name"].lower() for node in scans) - _OTHER_LEAF_NAMES,
     )

@@ -21,11 +21,16 @@ class References:
     """Of tables, views and CTEs, without a schema."""
     path_names: frozenset[str]
     """The table_names whose qualified form has a dot or a slash. Each is a file, unless a table has that name."""
+    cte_names: frozenset[str]
     function_names: frozenset[str]
     """Includes table_function_names."""
     table_function_names: frozenset[str]
-    variable_names: frozenset[str]
-    has_computed_variable_name: bool
+    variable_names: frozenset[str | None]
+    """The arguments of getvariable. None stands for a computed name."""
+    setting_names: frozenset[str | None]
+    """Likewise, those of current_setting."""
+    has_system_getvariable: bool
+    """Whether a call of getvariable names the catalog system."""
     has_from: bool
     has_try: bool
 
@@ -35,11 +40,12 @@ class References:
         return not self.table_function_names.isdisjoint(_DYNAMIC_TABLE_NAMES)
 
     def may_read_variable(self, name: str) -> bool:
-        return self.is_dynamic or self.has_computed_variable_name or fold_case(name) in self.variable_names
+        return self.is_dynamic or not self.variable_names.isdisjoint((None, fold_case(name)))
 
 
 def find_references(queries: Iterable[str], binder: Binder) -> References:
     tables, calls, table_calls, types = list[Json](), list[Json](), list[Json](), set[str]()
+    cte_names: set[str] = set()
     for node in _walk_nodes([binder.parse_query(query) for query in queries]):
         if isinstance(node_type := node.get("type"), str):
             types.add(node_type)
@@ -49,17 +55,21 @@ def find_references(queries: Iterable[str], binder: Binder) -> References:
             table_calls.append(node["function"])
         elif "function_name" in node:
             calls.append(node)
+        elif "cte_map" in node:
+            cte_names.update(fold_case(entry["key"]) for entry in node["cte_map"]["map"])
     paths = (table for table in tables if not {".", "/"}.isdisjoint(".".join(table["qualified_name"]["path"])))
-    variable_names = {_get_string_argument(call) for call in calls if _get_function_name(call) == "getvariable"}
+    variable_calls = [call for call in calls if _get_function_name(call) == "getvariable"]
     return References(
-        frozenset(fold_case(table["table_name"]) for table in tables),
-        frozenset(fold_case(table["table_name"]) for table in paths),
-        frozenset(map(_get_function_name, calls)),
-        frozenset(map(_get_function_name, table_calls)),
-        frozenset(fold_case(name) for name in variable_names if name is not None),
-        None in variable_names,
-        bool(tables or table_calls) or "SHOW_REF" in types,
-        "OPERATOR_TRY" in types,
+        table_names=frozenset(fold_case(table["table_name"]) for table in tables),
+        path_names=frozenset(fold_case(table["table_name"]) for table in paths),
+        cte_names=frozenset(cte_names),
+        function_names=frozenset(map(_get_function_name, calls)),
+        table_function_names=frozenset(map(_get_function_name, table_calls)),
+        variable_names=frozenset(map(_get_name_argument, variable_calls)),
+        setting_names=frozenset(_get_name_argument(c) for c in calls if _get_function_name(c) == "current_setting"),
+        has_system_getvariable=any(fold_case(call["qualified_name"]["path"][0]) == "system" for call in variable_calls),
+        has_from=bool(tables or table_calls) or "SHOW_REF" in types,
+        has_try="OPERATOR_TRY" in types,
     )
 
 
@@ -67,10 +77,10 @@ def _get_function_name(call: Json) -> str:
     return fold_case(call["function_name"])
 
 
-def _get_string_argument(call: Json) -> str | None:
+def _get_name_argument(call: Json) -> str | None:
     match call.get("arguments"):
         case [{"expression": {"class": "CONSTANT", "literal": {"kind": "STRING", "text": str(text)}}}]:
-            return text
+            return fold_case(text)
     return None
 
 

@@ -73,7 +73,7 @@ def parse_insert(sql: str) -> Insert:
     index, names, is_by_name = 5 if words[3] == "AS" else 3, tuple[str, ...](), False
     if words[index] == "BY":
         is_by_name, index = words[index + 1] == "NAME", index + 2
-    if words[index] == "(" and words[index + 1] not in _QUERY_WORDS:
+    if words[index] == "(" and (words[index + 1] not in _QUERY_WORDS or words[index + 2] in (",", ")")):
         end = index + (find_token(tokens[index:], ")") or 0)
         names, index = tuple(token.name for token in tokens[index + 1 : end : 2]), end + 1
     return Insert(tokens[2].name, names, is_by_name, get_text(sql, tokens[index:]), ctes)
