@@ -1,4 +1,6 @@
-"""The documented rollback removes the log entries and the commit marks of the last versions."""
+"""Tables that lack log entries. The documented rollback removes the last ones, with their commit marks."""
+
+from contextlib import nullcontext
 
 import pytest
 from deltalake import DeltaTable
@@ -49,3 +51,18 @@ def test_vacuum_reports_the_files_of_a_discarded_version_but_not_those_of_a_runn
     (running_directory := path / "_data/2-0123456789abcdef").mkdir()
     (running_directory / "part-0.data").write_bytes(b"PAR1")
     assert discarded_paths and vacuum_table(path, 0).unreferenced_paths == discarded_paths
+
+
+@pytest.mark.parametrize(("lost_versions", "is_refused"), [([2], True), ([0, 1, 2], False)])
+def test_vacuum_keeps_recent_versions_before_a_lost_entry(tmp_path, lost_versions, is_refused):
+    path = tmp_path / "table"
+    for version in range(5):
+        TableJob(f"SELECT {version} AS id", path).commit()
+        if version in (1, 4):
+            DeltaTable(path).create_checkpoint()
+    data_paths = set(path.glob("_data/*/*.data"))
+    for version in lost_versions:
+        (path / f"_delta_log/{version:020}.json").unlink()
+    with pytest.raises(PlanningError, match=r"0002\.json is missing") if is_refused else nullcontext():
+        vacuum_table(path)
+    assert set(path.glob("_data/*/*.data")) == data_paths

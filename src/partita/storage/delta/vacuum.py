@@ -74,9 +74,9 @@ def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
     table_path = normalize_path(table.resolve_path(""))
     # Listed first, so that none belongs to a table that later took this path.
     directory_names = list_if_present(table, log.DATA_DIRECTORY)
-    versions = log.list_versions(table, "")
-    # An entry before a gap was linked again after it had expired.
-    versions = [item for index, item in enumerate(versions) if versions[-1] - item == len(versions) - 1 - index]
+    all_versions = log.list_versions(table, "")
+    # An entry before a gap was linked again after it had expired, or the gap is a lost entry.
+    versions = [v for index, v in enumerate(all_versions) if all_versions[-1] - v == len(all_versions) - 1 - index]
     latest = read_snapshot(table, "", versions[-1])
     check_writable(latest, is_append=True)
     if directory_names and not table.get_info(log.DATA_DIRECTORY).is_directory:
@@ -88,6 +88,11 @@ def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
         entry_paths[-1:] = checkpoints[latest.version]
     while index >= 0 and _is_committed_after(table, versions[index], entry_paths[index], cutoff_time):
         index -= 1
+    if index < 0 and versions != all_versions:
+        raise DamagedLogError(
+            f"{log.get_entry_path(table_path, versions[0] - 1)} is missing, and the versions before it may be within "
+            "the retention period. Restore that file, or remove the earlier entries to give those versions up."
+        )
     check_log(table, latest, versions[max(index, 0)], is_recent_only=False)
     if missing_path := _find_missing_file(table, latest):
         if log.list_versions(table, "")[-1] > latest.version:  # Another vacuum may have removed it.
@@ -97,8 +102,8 @@ def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
             "Restore the file or the log, or refresh the table."
         )
     recent_paths = entry_paths[index + 1 :]
-    if index < 0 and versions[0]:  # The entry of cutoff_time has expired, and the first checkpoint has its tombstones.
-        recent_paths += checkpoints.get(min(checkpoints, default=0), ())
+    if index < 0 and versions[0]:  # The entry of cutoff_time has expired, and the next checkpoint has its tombstones.
+        recent_paths += checkpoints.get(min((item for item in checkpoints if item >= versions[0] - 1), default=0), ())
     # A file of a retained version is either in the latest one, or was removed since.
     # The next refresh continues from the last version that is not an append.
     manifests = (
