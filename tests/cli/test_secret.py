@@ -14,8 +14,8 @@ def test_driver_and_doctor_refuse_a_damaged_secret(tmp_path, content):
     assert "not 64 hexadecimal digits" in run_command("doctor", "--storage", tmp_path, exit_code=1).stdout
 
 
-@pytest.mark.parametrize(("directory_mode", "is_reported"), [(0o755, True), (0o775, False)])
-def test_doctor_reports_a_group_that_may_read_the_secret_but_not_write(tmp_path, directory_mode, is_reported):
+@pytest.mark.parametrize(("directory_mode", "is_reported"), [(0o755, True), (0o775, False), (0o777, True)])
+def test_doctor_reports_users_beyond_the_writers_group(tmp_path, directory_mode, is_reported):
     load_secret(initialize_storage(tmp_path))
     tmp_path.chmod(directory_mode)
     (tmp_path / "secret").chmod(0o640)

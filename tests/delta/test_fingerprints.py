@@ -20,7 +20,7 @@ def list_retentions(crawl, query):
 
 def test_result_version_was_reviewed_for_this_engine():
     """Increment RESULT_VERSION if the new DuckDB changes any function's result, including that of hash()."""
-    assert (duckdb.__version__, RESULT_VERSION) == ("2.0.1", 3)
+    assert (duckdb.__version__, RESULT_VERSION) == ("2.0.1", 4)
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,7 @@ EXPECTED_FAILURE = re.compile(r"(?<!def )mark_known_issue\(|mark\.xfail\(")
 
 def test_version_is_that_of_the_package_and_of_the_latest_release_in_the_changelog():
     assert tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"] == __version__
-    assert re.findall(r"^## ([\d.]+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[0] == __version__
+    assert re.findall(r"^## ([\w.]+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[0] == __version__
 
 
 def test_known_issues_and_expected_failures_name_the_same_test_files():

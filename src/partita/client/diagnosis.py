@@ -94,6 +94,8 @@ def _check_secret(storage: PosixStorage) -> str:
     mode = stat.S_IMODE(os.stat(path).st_mode)
     if mode & stat.S_IRWXO:
         raise UsageError(f"{path} has mode {mode:o}, so any user can control the cluster. Run chmod o= on it.")
+    if os.stat(storage.directory).st_mode & stat.S_IWOTH:
+        raise UsageError(f"any user may write to {storage.directory}, and so control the cluster. Run chmod o-w on it.")
     if not os.access(path, os.R_OK):
         raise UsageError(f"cannot read {path}. Ask to join the group of the storage directory.")
     load_secret(storage)
