@@ -9,8 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 import zstandard
 
-from partita.binding.variable_inputs import ignore_float_bounds
 from partita.client.request import JobRequest
+from partita.duckdb_adapter.variable_settings import ignore_float_bounds
 from partita.model.errors import PlanningError
 from partita.model.settings import JobSettings
 from tests.support.in_process_cluster import InProcessCluster

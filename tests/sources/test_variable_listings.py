@@ -80,7 +80,6 @@ def submit_query(cluster, value, query, job_id=None):
         "SELECT list(filename || day) FROM read_json_objects('in/day=1/*.json')",
         "SELECT count(*) FROM read_json_objects('absent/*.json', allow_empty = true)",
         'SELECT list(file) FROM glob(["in/day=0/a.json", "in/" || \'day=1/*.json\'])',
-        "SELECT id FROM read_single_parquet_file('in/day=1/it''s \U0001f600[1].parquet') LIMIT 1",
         "SELECT list(file) FROM glob(['absent', 'in/day=0/a.json', 'in/*/'])",
         "SELECT list_sort(list(name)) FROM parquet_schema('in/*/*.parquet')",
         "SELECT count(*) FROM parquet_kv_metadata('in/*/*.parquet')",
@@ -180,13 +179,13 @@ def test_split_between_glob_and_the_reader_loses_no_rows(cluster, monkeypatch):
     "table", ["'in/*/*.parquet'", "query_table('in/*/*.parquet')", "query($$FROM 'in/*/*.parquet'$$)"]
 )
 def test_split_between_the_listing_and_the_evaluation_is_refused(monkeypatch, table):
-    call_after(monkeypatch, "check_variable_inputs", split_file)
+    call_after(monkeypatch, "_check_variable_inputs", split_file)
     with pytest.raises(StorageUnavailableError, match=r"a\.parquet changed"):
         evaluate_variable(f"SELECT list(id) FROM {table}")
 
 
 def test_file_of_an_excluded_partition_may_change(monkeypatch):
-    call_after(monkeypatch, "check_variable_inputs", split_file)
+    call_after(monkeypatch, "_check_variable_inputs", split_file)
     assert evaluate_variable("SELECT list(id) FROM 'in/*/*.parquet' WHERE day = 1") == [1, 11]
 
 
@@ -251,7 +250,7 @@ def test_directory_with_glob_characters_is_not_expanded(cluster):
 
 def test_change_of_a_sniffed_file_is_refused(monkeypatch):
     Path("a.csv").write_text("a,b\n1,2\n")
-    call_after(monkeypatch, "check_variable_inputs", lambda: Path("a.csv").write_text("a;b\n10;20\n"))
+    call_after(monkeypatch, "_check_variable_inputs", lambda: Path("a.csv").write_text("a;b\n10;20\n"))
     with pytest.raises(StorageUnavailableError, match=r"a\.csv changed"):
         evaluate_variable("SELECT Delimiter FROM sniff_csv('a.csv')")
 
@@ -261,7 +260,7 @@ def test_change_of_a_sniffed_file_is_refused(monkeypatch):
 def test_query_table_checks_a_file_in_an_identifier_or_beside_a_table(monkeypatch, arguments, is_split):
     query = f"WITH t AS (SELECT 5 AS id) SELECT list(id ORDER BY id) FROM query_table({arguments})"
     if is_split:
-        call_after(monkeypatch, "check_variable_inputs", split_file)
+        call_after(monkeypatch, "_check_variable_inputs", split_file)
         with pytest.raises(StorageUnavailableError, match=r"a\.parquet changed"):
             evaluate_variable(query)
     else:

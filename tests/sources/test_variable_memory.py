@@ -10,6 +10,7 @@ from tests.support.text_input import run_query
 def test_variable_that_exceeds_the_memory_limit_is_refused(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(databases, "_idle_databases", [])
+    monkeypatch.setattr(databases, "_idle_restricted_databases", [])
     monkeypatch.setitem(databases._DATABASE_SETTINGS, "memory_limit", "64MB")
     rows = "SELECT hash(range) AS value FROM range(12000000)"
     query = "SELECT bit_xor(xor(value, (SELECT count(*) FROM t)::UBIGINT)) FROM t"

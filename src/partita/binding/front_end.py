@@ -29,7 +29,7 @@ from partita.duckdb_adapter.bound_query import BoundQuery, name_statement, read_
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import find_reader_casts
 from partita.duckdb_adapter.csv_read_columns import find_read_columns
-from partita.duckdb_adapter.databases import borrow_database
+from partita.duckdb_adapter.databases import borrow_database, refuse_denied_paths
 from partita.duckdb_adapter.field_usage import add_field_usage, check_refused_fields, merge_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.json_usage import find_json_origins
@@ -40,7 +40,7 @@ from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FO
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
 from partita.duckdb_adapter.references import DYNAMIC_QUERY_NAMES
 from partita.duckdb_adapter.script import Script, SetupStatement, format_redefinition
-from partita.duckdb_adapter.session_settings import capture_settings, is_semantic_setting
+from partita.duckdb_adapter.session_settings import capture_settings, copy_settings, is_semantic_setting
 from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
@@ -83,21 +83,29 @@ class BoundScript:
 
 
 def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
-    """Leaves the script's macros and views in a catalog that other connections do not search."""
+    """Binds in a database that opens no file. connection serves resolve, and gets the functions and settings."""
+    is_reusable = not script.functions and all(statement.kind != "setting" for statement in script.setup_statements)
+    Binder(connection).create_private_catalog()
+    with borrow_database(is_reusable=is_reusable, opens_files=False) as script_connection, refuse_denied_paths():
+        register_functions(script_connection, script.functions, is_planning=True)
+        register_variant_check(script_connection, script.functions)
+        bound = _ScriptBinder(script, Binder(script_connection), resolve, connection).bind_statements()
+        copy_settings(script_connection, connection)
     register_functions(connection, script.functions, is_planning=True)
-    register_variant_check(connection, script.functions)
-    return _ScriptBinder(script, Binder(connection), resolve).bind_statements()
+    return bound
 
 
 class _ScriptBinder:
     """Binds each query with the definitions and tables that the statements before it have left."""
 
-    def __init__(self, script: Script, binder: Binder, resolve: SourceResolver) -> None:
+    def __init__(
+        self, script: Script, binder: Binder, resolve: SourceResolver, file_connection: duckdb.DuckDBPyConnection
+    ) -> None:
         binder.create_private_catalog()
         self._dependencies = Dependencies(binder)
         self._script = _remove_unused_views(script, self._dependencies)
         self._binder = binder
-        self._sources = SourceTables(binder, resolve)
+        self._sources = SourceTables(binder, resolve, file_connection)
         self._replacer = _build_replacer(binder, (), self._sources.create_table)
         self._tables = ScriptTables(binder, lambda query: self._replacer.replace_readers(query))
         self._variables = TableVariables(binder)
@@ -131,7 +139,7 @@ class _ScriptBinder:
         for source, listing in zip(sources, self._sources.listings, strict=True):
             check_time_columns(source, self._binder)
             texts = _list_script_texts(script)
-            self._sources.warnings += check_column_names(self._binder.connection, source, listing, texts, names)
+            self._sources.warnings += check_column_names(self._sources.file_connection, source, listing, texts, names)
         settings = [statement.name for statement in statements if statement.kind == "setting"]
         return BoundScript(
             tuple(self._queries),
@@ -216,10 +224,9 @@ class _ScriptBinder:
             return
         macro_names = list_defined_names(self._definitions, "macro")
         check_client_variable(statement, references, self._replacer.view_names, macro_names, self._script.functions)
-        if query:
-            self._has_file_variable = True
-            self._sources.check_variable_inputs(query, self._script)
-        self._sources.set_variable(statement, self._script.functions, query)
+        self._has_file_variable |= bool(query)
+        definitions = self._dependencies.list_used_definitions([statement], self._definitions)
+        self._sources.set_variable(statement, self._script, query, definitions)
         self._variables.remove_variable(statement.name)
         self._replacer.discard_query_calls()
 
@@ -381,7 +388,7 @@ class SessionBinder:
 
     def _update_table(self, call: ReaderCall) -> str:
         name = self._table_names.setdefault(call, f"{SOURCE_TABLE_PREFIX}{len(self._table_names)}")
-        create_source_table(self._binder, self._resolve, call, name)
+        create_source_table(self._binder, self._resolve, call, name, self._binder.connection)
         return name
 
 

@@ -1,16 +1,13 @@
 """Resolves the files that a script reads, keeps an empty table for each reader, and evaluates variables over files."""
 
-import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import nullcontext
 from functools import partial
 
 import duckdb
 
-from partita.binding.definitions import (
-    list_column_references,
-    list_names,
-)
+from partita.binding.definitions import list_column_references
+from partita.binding.variable_database import copy_variables, open_variable_database
 from partita.binding.variable_inputs import check_unchanged, check_variable_input
 from partita.binding.variable_readers import create_reader_view, inline_csv_readers, is_excluded_file
 from partita.duckdb_adapter.binder import Binder
@@ -18,8 +15,9 @@ from partita.duckdb_adapter.field_usage import add_field_usage, check_refused_fi
 from partita.duckdb_adapter.reader_calls import ReaderCall
 from partita.duckdb_adapter.reader_options import infer_reader_name
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
+from partita.duckdb_adapter.references import find_references
 from partita.duckdb_adapter.script import Script, SetupStatement
-from partita.duckdb_adapter.tokens import TABLE_KEYWORDS
+from partita.duckdb_adapter.session_settings import copy_settings
 from partita.duckdb_adapter.variable_settings import ignore_float_bounds
 from partita.formats.registry import get_format
 from partita.ir.quoting import quote_identifier
@@ -36,89 +34,126 @@ SourceResolver = Callable[
 ]
 """Has the signature of resolve_source."""
 
-_MISSING_SOURCE_ERROR = re.compile(rf'{SOURCE_TABLE_PREFIX}\d+"? does not exist')
-
 
 class SourceTables:
-    def __init__(self, binder: Binder, resolve: SourceResolver) -> None:
+    """The database of binder opens no file. Only SQL that Partita generates runs on file_connection."""
+
+    def __init__(self, binder: Binder, resolve: SourceResolver, file_connection: duckdb.DuckDBPyConnection) -> None:
         self._resolve = resolve
         self._binder = binder
+        self.file_connection = file_connection
         self._table_names: dict[ReaderCall, str] = {}
         self.sources: list[Source] = []
         self.listings: list[tuple[InputFile, ...]] = []
         self.variable_files: list[InputFile] = []
         self.warnings: list[str] = []
         self._path_function_files: list[InputFile] = []
+        self._path_function_paths: list[str] = []
+        """Those that the path functions of the next variable open, as they spell them."""
 
     def record_paths(self, call: ReaderCall) -> Sequence[str]:
         """call is one of PATH_FUNCTION_NAMES. Returns Source.expanded_paths."""
         if not call.paths:
             return ()
-        function_name = str(call.function_name)
-        source, listing = self._resolve(self._binder.connection, function_name, call.paths, dict(call.options))
-        self._path_function_files += (file for file in listing if file.planned_version and function_name != "glob")
+        source, listing = self._resolve(self.file_connection, str(call.function_name), call.paths, dict(call.options))
+        assert source.expanded_paths is not None
         self.variable_files += listing
-        return source.expanded_paths or ()
+        if call.function_name != "glob":
+            self._path_function_files += (file for file in listing if file.planned_version)
+            self._path_function_paths += source.expanded_paths
+        return source.expanded_paths
 
     def create_table(self, call: ReaderCall) -> str:
         if call not in self._table_names:
             name = f"{SOURCE_TABLE_PREFIX}{len(self.sources)}"
-            source, listing = create_source_table(self._binder, self._resolve, call, name)
+            copy_settings(self._binder.connection, self.file_connection)
+            source, listing = create_source_table(self._binder, self._resolve, call, name, self.file_connection)
             self._table_names[call] = name
             self.sources.append(source)
             self.listings.append(listing)
         return self._table_names[call]
 
-    def check_variable_inputs(self, query: str, script: Script) -> None:
-        """query is that of a variable, over the empty tables."""
-        names = list_names(query)
+    def set_variable(
+        self, statement: SetupStatement, script: Script, query: str, definitions: Sequence[SetupStatement]
+    ) -> None:
+        """query is the value with replaced readers and path functions, or empty if it has no FROM item.
+
+        definitions are the views and macros that it uses. None of them reads a file.
+        """
+        table_names = find_references([query], self._binder).table_names if query else ()
+        indexes = {name: index for index, name in enumerate(self._table_names.values()) if name in table_names}
+        paths = [
+            *self._path_function_paths,
+            *(file.path for index in indexes.values() for file in self.listings[index]),
+        ]
+        if not paths:
+            _evaluate_variable(self._binder, statement, script.functions, query)
+            return
+        with open_variable_database(self._binder, self.file_connection, paths, script.functions) as binder:
+            for name, index in indexes.items():
+                _create_empty_table(binder, name, self.sources[index])
+            for definition in definitions:
+                binder.run_statement(definition.sql)
+            exclusion_tests = {
+                index: partial(is_excluded_file, binder, query, name, self.sources[index], self._list_paths(index))
+                for name, index in indexes.items()
+            }
+            self._check_variable_inputs(query, script, exclusion_tests)
+            views = {name: (self.sources[index], self._list_paths(index)) for name, index in indexes.items()}
+            value = inline_csv_readers(query, self.sources, self.listings)
+            _evaluate_variable(binder, statement, script.functions, value, views)
+            check_unchanged(self._path_function_files, lambda _: False)
+            for index, is_excluded in exclusion_tests.items():
+                check_unchanged(self.listings[index], is_excluded)
+                self.variable_files += self.listings[index]
+            copy_variables(binder, self._binder, [statement.name])
+        self._path_function_files.clear()
+        self._path_function_paths.clear()
+
+    def _list_paths(self, index: int) -> list[str]:
+        return [file.path for file in self.listings[index]]
+
+    def _check_variable_inputs(
+        self, query: str, script: Script, exclusion_tests: Mapping[int, Callable[[str], bool]]
+    ) -> None:
+        """exclusion_tests has the index of each source that query reads."""
         sources = add_field_usage(
             self.sources, SOURCE_TABLE_PREFIX, [query], script, self._binder, has_text_result=True
         )
-        for index, source in enumerate(sources):
-            if (name := f"{SOURCE_TABLE_PREFIX}{index}") in names:
-                check_refused_fields(source)
-                self.warnings += check_column_names(self._binder.connection, source, self.listings[index], [query], ())
-                paths = [file.path for file in self.listings[index]]
-                is_excluded = partial(is_excluded_file, self._binder, query, name, source, paths)
-                check_variable_input(self._binder.connection, source, paths, is_excluded)
+        for index, is_excluded in exclusion_tests.items():
+            check_refused_fields(source := sources[index])
+            self.warnings += check_column_names(self.file_connection, source, self.listings[index], [query], ())
+            check_variable_input(self.file_connection, source, self._list_paths(index), is_excluded)
 
-    def set_variable(self, statement: SetupStatement, functions: Sequence[PythonFunction], query: str = "") -> None:
-        """Runs statement without the empty tables, so that it fails instead of reading one.
 
-        query is its value over those tables. It reads their listings, since DuckDB's own could have other files.
-        """
-        names, sql = list_names(query), statement.sql
-        self._binder.run_statement("BEGIN" + "".join(f"; DROP TABLE {name}" for name in self._table_names.values()))
-        try:
-            for macro in list_shadowing_macros(self._binder.connection, functions):
-                self._binder.run_statement(macro)
-            for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
-                if name in names:
-                    self.variable_files += listing
-                    create_reader_view(self._binder, name, source, [file.path for file in listing])
-            if query not in ("", f"SELECT {statement.body}"):
-                value = inline_csv_readers(query, self.sources, self.listings)
-                sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({value}\n)"
-            with ignore_float_bounds(self._binder.connection) if is_file_variable(statement) else nullcontext():
-                self._binder.run_statement(sql)
-        except PlanningError as error:
-            if _MISSING_SOURCE_ERROR.search(str(error)):
-                raise refuse_reading_variable() from error
-            if isinstance(error.__cause__, duckdb.OutOfMemoryException):
-                raise UnsupportedQueryError(
-                    f"The query of SET VARIABLE {statement.name}",
-                    "it exceeds the memory of the client, which does not spill",
-                    "write the value as a subquery of the main query",
-                ) from error
-            raise
-        self._binder.run_statement("ROLLBACK")  # It restores the tables, drops the macros and keeps the variable.
-        check_unchanged(self._binder.connection, self._path_function_files, lambda _: False)
-        self._path_function_files.clear()
-        for name, source, listing in zip(self._table_names.values(), self.sources, self.listings, strict=True):
-            if name in names:
-                is_excluded = partial(is_excluded_file, self._binder, query, name, source, [f.path for f in listing])
-                check_unchanged(self._binder.connection, listing, is_excluded)
+def _evaluate_variable(
+    binder: Binder,
+    statement: SetupStatement,
+    functions: Sequence[PythonFunction],
+    query: str,
+    views: Mapping[str, tuple[Source, Sequence[str]]] | None = None,
+) -> None:
+    """views has the source and the paths that replace each empty table, by its name."""
+    is_replaced = query not in ("", f"SELECT {statement.body}")
+    sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)" if is_replaced else statement.sql
+    binder.run_statement("BEGIN")
+    try:
+        for macro in list_shadowing_macros(binder.connection, functions):
+            binder.run_statement(macro)
+        for name, (source, paths) in (views or {}).items():
+            binder.run_statement(f"DROP TABLE {name}")
+            create_reader_view(binder, name, source, paths)
+        with ignore_float_bounds(binder.connection) if query else nullcontext():
+            binder.run_statement(sql)
+    except PlanningError as error:
+        if isinstance(error.__cause__, duckdb.OutOfMemoryException):
+            raise UnsupportedQueryError(
+                f"The query of SET VARIABLE {statement.name}",
+                "it exceeds the memory of the client, which does not spill",
+                "write the value as a subquery of the main query",
+            ) from error
+        raise
+    binder.run_statement("ROLLBACK")  # It restores the tables, drops the macros and keeps the variable.
 
 
 def check_column_names(
@@ -137,7 +172,7 @@ def check_column_names(
 
 
 def create_source_table(
-    binder: Binder, resolve: SourceResolver, call: ReaderCall, name: str
+    binder: Binder, resolve: SourceResolver, call: ReaderCall, name: str, file_connection: duckdb.DuckDBPyConnection
 ) -> tuple[Source, tuple[InputFile, ...]]:
     function_name = call.function_name or infer_reader_name(call.paths[0])
     if function_name is None:
@@ -145,14 +180,18 @@ def create_source_table(
             f"{call.paths[0]} is neither a view nor the path of a Parquet, CSV or JSON file. "
             "For a directory, add /*.parquet; for another extension, call the reader, such as read_csv."
         )
-    source, listing = resolve(binder.connection, function_name, call.paths, dict(call.options))
+    source, listing = resolve(file_connection, function_name, call.paths, dict(call.options))
     if any(column.name.lower().startswith(HIDDEN_COLUMN_PREFIX) for column in source.columns):
         raise PlanningError(
             f"{source.description} has a column named like one of Partita's own, __partita_*: rename it"
         )
+    _create_empty_table(binder, name, source)
+    return source, listing
+
+
+def _create_empty_table(binder: Binder, name: str, source: Source) -> None:
     columns = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in source.columns)
     binder.run_statement(f"CREATE OR REPLACE TABLE {name} ({columns})")
-    return source, listing
 
 
 def refuse_reading_variable() -> UnsupportedQueryError:
@@ -161,7 +200,3 @@ def refuse_reading_variable() -> UnsupportedQueryError:
         "the job has not run when the variable is set",
         "write the value as a subquery of the main query",
     )
-
-
-def is_file_variable(statement: SetupStatement) -> bool:
-    return statement.kind == "variable" and not TABLE_KEYWORDS.isdisjoint(list_names(statement.body))

@@ -6,7 +6,6 @@ from contextlib import suppress
 import duckdb
 
 from partita.duckdb_adapter.error_texts import PATH_ERRNOS, is_storage_fault, shorten_message
-from partita.duckdb_adapter.variable_settings import ignore_float_bounds
 from partita.files.interface import VersionMismatchError
 from partita.files.stores import select_store
 from partita.formats.file_checker import FileChecker
@@ -27,17 +26,14 @@ def check_variable_input(
             checker.check_client_file(path)
         except (ValueError, OSError, DateFormatError, duckdb.Error) as error:
             _raise_outage(path, error)
-            with ignore_float_bounds(connection):  # With statistics, a join with an empty table would have no scan.
-                is_omitted = is_excluded(path)
-            if defect := _find_key_mismatch(checker, path) if is_omitted else error:
+            if defect := _find_key_mismatch(checker, path) if is_excluded(path) else error:
                 message = shorten_message(defect) if isinstance(defect, duckdb.Error) else str(defect)
                 raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from defect
     with suppress(DurationUnitError):
         check_duration_units(checker.duration_fields)
         return
     try:
-        with ignore_float_bounds(connection):
-            check_duration_units(item for item in checker.duration_fields if not is_excluded(item.path))
+        check_duration_units(item for item in checker.duration_fields if not is_excluded(item.path))
     except DurationUnitError as error:
         raise PlanningError(f"in an input of SET VARIABLE, {error}") from error
 
@@ -59,9 +55,7 @@ def _raise_outage(path: str, error: Exception) -> None:
         raise StorageUnavailableError(f"cannot read {path}: {error}") from error
 
 
-def check_unchanged(
-    connection: duckdb.DuckDBPyConnection, files: Sequence[InputFile], is_excluded: Callable[[str], bool]
-) -> None:
+def check_unchanged(files: Sequence[InputFile], is_excluded: Callable[[str], bool]) -> None:
     """Called after the evaluation. With another version than the listed one, rows may have moved to another file."""
     for file in files:
         assert file.planned_version is not None
@@ -70,8 +64,7 @@ def check_unchanged(
             select_store(file.path).open_file(file.path, file.planned_version),
         ):
             continue
-        with ignore_float_bounds(connection):
-            if not is_excluded(file.path):
-                raise StorageUnavailableError(
-                    f"input file {file.path} changed or became unreadable while SET VARIABLE was evaluated"
-                )
+        if not is_excluded(file.path):
+            raise StorageUnavailableError(
+                f"input file {file.path} changed or became unreadable while SET VARIABLE was evaluated"
+            )

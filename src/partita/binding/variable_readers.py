@@ -8,6 +8,7 @@ from typing import Any
 
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.csv_cast_bounds import SOURCE_SUBQUERY
+from partita.duckdb_adapter.variable_settings import ignore_float_bounds
 from partita.formats.registry import format_reader_call
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError
@@ -52,8 +53,9 @@ def is_excluded_file(
             binder.run_statement("ROLLBACK")
 
     try:
-        counts = list_file_counts(paths)
-        return all(counts) and counts == list_file_counts([*paths, path])
+        with ignore_float_bounds(binder.connection):  # With statistics, a join with an empty table would have no scan.
+            counts = list_file_counts(paths)
+            return all(counts) and counts == list_file_counts([*paths, path])
     except PlanningError:  # For example, the first file cannot be opened.
         return False
 

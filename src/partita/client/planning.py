@@ -131,7 +131,7 @@ def list_request_inputs(
     try:
         files = _list_read_files(plan_job(script, request.settings, resolve_and_record))
     except PlanningError:
-        with borrow_database() as connection:
+        with borrow_database(opens_files=False) as connection:
             for call in list_reader_calls(script, connection):
                 if call.paths and "version" not in dict(call.options):
                     add_locations(call.function_name or infer_reader_name(call.paths[0]), call.paths)

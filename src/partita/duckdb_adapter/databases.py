@@ -1,10 +1,14 @@
 """In-memory DuckDB databases for parsing and binding. Opening and closing one takes 50 ms, so they are reused."""
 
-from collections.abc import Iterator
+import json
+import re
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
 import duckdb
+
+from partita.model.errors import PlanningError, UnsupportedQueryError
 
 _DATABASE_SETTINGS: dict[str, Any] = {
     "autoinstall_known_extensions": False,
@@ -12,7 +16,9 @@ _DATABASE_SETTINGS: dict[str, Any] = {
     "temp_directory": "",  # DuckDB's spill files have no checksums, so a damaged one could change a variable.
     "threads": 1,
 }
+_DENIED_PATH = re.compile(r'Cannot access \w+ "(.*)" - file system operations are disabled by configuration', re.DOTALL)
 _idle_databases: list[duckdb.DuckDBPyConnection] = []
+_idle_restricted_databases: list[duckdb.DuckDBPyConnection] = []
 
 
 def _open_database() -> duckdb.DuckDBPyConnection:
@@ -20,24 +26,52 @@ def _open_database() -> duckdb.DuckDBPyConnection:
     return duckdb.connect(config=_DATABASE_SETTINGS).execute("ATTACH ':memory:' AS shared; USE shared; DETACH memory")
 
 
+def open_restricted_database(paths: Sequence[str] = (), prefixes: Sequence[str] = ()) -> duckdb.DuckDBPyConnection:
+    """No statement can make it open or list a path that is not among paths and has none of prefixes."""
+    connection = _open_database()
+    for name, values in ("allowed_paths", paths), ("allowed_directories", prefixes):
+        if values:  # A list parameter would be converted item by item.
+            connection.execute(f"SET {name} = ?::JSON::VARCHAR[]", [json.dumps(values)])
+    return connection.execute("SET enable_external_access = false")
+
+
 def add_idle_database() -> None:
+    _idle_restricted_databases.append(open_restricted_database())
     _idle_databases.append(_open_database())
 
 
 @contextmanager
-def borrow_database(*, is_reusable: bool = True) -> Iterator[duckdb.DuckDBPyConnection]:
-    """Yields a connection to a database that no other thread uses.
+def borrow_database(*, is_reusable: bool = True, opens_files: bool = True) -> Iterator[duckdb.DuckDBPyConnection]:
+    """Yields a connection to a database that no other thread uses. A script's own SQL needs opens_files=False.
 
     Pass is_reusable=False to leave anything behind in it, such as a global setting or a Python function.
     """
+    idle_databases = _idle_databases if opens_files else _idle_restricted_databases
     try:
-        database = _idle_databases.pop()
+        database = idle_databases.pop()
     except IndexError:
-        database = _open_database()
+        database = _open_database() if opens_files else open_restricted_database()
     with database.cursor() as connection:
         yield connection
     if is_reusable:
-        _idle_databases.append(database)
+        idle_databases.append(database)
+
+
+@contextmanager
+def refuse_denied_paths() -> Iterator[None]:
+    """Replaces the error of a restricted database, which json_serialize_plan reports only as text."""
+    try:
+        yield
+    except PlanningError as error:
+        if match := _DENIED_PATH.search(str(error)):
+            raise UnsupportedQueryError(
+                f"Reading {match[1]} without listing it",
+                "Partita lists only constant paths. It lists none for a table function such as read_blob, read_text or "
+                "glob outside SET VARIABLE, or for SET VARIABLE from a view or a macro",
+                "call a reader such as read_parquet, or parse each file with a Python generator: "
+                "Session.read_files(glob, generator, schema)",
+            ) from error
+        raise
 
 
 @contextmanager

@@ -13,7 +13,9 @@ from fsspec import AbstractFileSystem
 RangeReader = Callable[[int, int], pa.Buffer]
 """Returns the bytes from a start offset up to an end offset."""
 
-_PATH_PREFIX = re.compile(r"partita://\d{8}|partita-(?:csv|gzip)://[\da-f-]+@")
+PARENT_DIRECTORY = "..\x01/"
+"""Stands for ../ in a virtual path."""
+_PATH_PREFIX = re.compile(r"partita://\d{8}|partita-(?:csv|gzip)://[\da-f/-]+@")
 
 
 class VirtualFile:
@@ -97,4 +99,4 @@ class VirtualFileSystem(PythonFileSystem):
 
 def restore_paths(message: str) -> str:
     """Replaces the virtual paths in a message of DuckDB by the real ones."""
-    return _PATH_PREFIX.sub("", message)
+    return _PATH_PREFIX.sub("", message).replace(PARENT_DIRECTORY, "../")

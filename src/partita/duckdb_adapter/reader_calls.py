@@ -94,7 +94,7 @@ def _evaluate_paths(function_name: str, expression: Json, binder: Binder) -> tup
         return (expression["literal"]["text"],)
     sql = binder.print_expression(quote_identifiers(expression, binder))
     try:
-        value = binder.evaluate_expression(sql)
+        value = binder.evaluate_argument(sql)
     except PlanningError as error:
         raise _refuse_argument(f"The path {sql} of {function_name}") from error
     paths = value if isinstance(value, list) else [value]

@@ -20,16 +20,12 @@ READER_FORMATS: dict[str, Literal["parquet", "csv", "json", "python"]] = {
     "read_ndjson_auto": "json",
     "read_files": "python",
 }
-SINGLE_FILE_FUNCTION_NAMES = frozenset(
-    {"sniff_csv", "read_single_csv_file", "read_single_json_file", "read_single_parquet_file"}
-)
 PATH_FUNCTION_NAMES = frozenset(
     {"glob", "read_text", "read_blob", "read_json_objects", "read_json_objects_auto", "read_ndjson_objects"}
     | {"parquet_metadata", "parquet_file_metadata", "parquet_kv_metadata", "parquet_full_metadata", "parquet_schema"}
-    | {"parquet_page_index", "parquet_bloom_probe", "read_duckdb"}
-    | SINGLE_FILE_FUNCTION_NAMES
+    | {"parquet_page_index", "parquet_bloom_probe", "sniff_csv"}
 )
-"""The other table functions that take paths. Only SET VARIABLE may call them."""
+"""The other table functions whose paths Partita lists. Only SET VARIABLE may call them."""
 _READERS_BY_EXTENSION = {
     "parquet": "read_parquet",
     "csv": "read_csv",

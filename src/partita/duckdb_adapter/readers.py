@@ -7,19 +7,11 @@ from pathlib import PurePosixPath
 from typing import Any
 
 from partita.duckdb_adapter.binder import Binder, find_expressions
+from partita.duckdb_adapter.macro_overloads import MacroOverload, split_overloads
 from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call, quote_identifiers, split_argument
-from partita.duckdb_adapter.reader_options import SINGLE_FILE_FUNCTION_NAMES, infer_reader_name
+from partita.duckdb_adapter.reader_options import infer_reader_name
 from partita.duckdb_adapter.script import SetupStatement
-from partita.duckdb_adapter.tokens import (
-    TABLE_KEYWORDS,
-    Token,
-    find_token,
-    get_text,
-    split_tokens,
-    strip_parentheses,
-    tokenize,
-)
 from partita.duckdb_adapter.types import Json
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, check_virtual_columns
 from partita.ir.quoting import quote_identifier, quote_string
@@ -78,24 +70,16 @@ class ReaderReplacer:
         prefix = statement.sql.removesuffix(statement.body)
         if statement.kind == "view":
             return prefix + replace(self, is_in_definition=True).replace_readers(statement.body)
-        tokens = [token for token in tokenize(statement.body) if token.kind != "comment"]
-        if statement.kind != "macro" or not any(fold_case(token.text) in TABLE_KEYWORDS for token in tokens):
+        if statement.kind != "macro":
             return statement.sql
-        return prefix + ", ".join(self._replace_in_overload(statement.body, part) for part in _split_overloads(tokens))
+        return prefix + ", ".join(map(self._replace_in_overload, split_overloads(statement.body)))
 
-    def _replace_in_overload(self, text: str, tokens: Sequence[Token]) -> str:
-        """tokens are (parameters) AS [TABLE] definition."""
-        as_index = find_token(tokens, "AS") or 0
-        is_table_macro = tokens[as_index + 1].word == "TABLE"
-        start = as_index + 1 + is_table_macro
-        head, definition = get_text(text, tokens[:start]), get_text(text, tokens[start:])
-        parameters = split_tokens(strip_parentheses(tokens[:as_index]), ",")
-        parameter_names = {fold_case(parameter[0].name) for parameter in parameters}
-        replacer = replace(self, parameter_names=parameter_names, is_in_definition=True)
-        if is_table_macro:
-            return f"{head} ({replacer.replace_readers(definition)})"
-        query = replacer.replace_readers(f"SELECT {definition} AS value")
-        return f"{head} {query.removeprefix('SELECT ').rpartition(' AS ')[0]}"
+    def _replace_in_overload(self, overload: MacroOverload) -> str:
+        replacer = replace(self, parameter_names=overload.parameter_names, is_in_definition=True)
+        if overload.is_table_macro:
+            return f"{overload.head} ({replacer.replace_readers(overload.definition)})"
+        query = replacer.replace_readers(f"SELECT {overload.definition} AS value")
+        return f"{overload.head} {query.removeprefix('SELECT ').rpartition(' AS ')[0]}"
 
     def _visit(self, node: Any, edits: QueryEdits, table_names: frozenset[str], has_outer_query: bool = False) -> Any:
         if isinstance(node, list):
@@ -174,7 +158,7 @@ class ReaderReplacer:
         return self.binder.print_query(self.binder.parse_query(replaced)) if replaced != sql else ""
 
     def _evaluate_argument(self, expression: Json) -> Any:
-        return self.binder.evaluate_expression(self.binder.print_expression(quote_identifiers(expression, self.binder)))
+        return self.binder.evaluate_argument(self.binder.print_expression(quote_identifiers(expression, self.binder)))
 
     def _format_listed_call(self, name: str, node: Json) -> str:
         """Returns the call with the listed paths in place of its patterns."""
@@ -190,7 +174,7 @@ class ReaderReplacer:
             return f"(FROM system.main.unnest({text}::JSON::VARCHAR[]){ordinality} AS paths(file))"
         text = quote_string(json.dumps([{"filename": path} for path in paths]))  # DuckDB expands no glob in a struct.
         arguments = [f"{text}::JSON::STRUCT(filename VARCHAR)[]" if paths else "[]::VARCHAR[]"]
-        if name in SINGLE_FILE_FUNCTION_NAMES:
+        if name == "sniff_csv" and paths:
             arguments = [quote_string(paths[0])]
         for argument in function["arguments"][1:]:
             prefix = f"{quote_identifier(argument['name'])} := " if argument["name"] else ""
@@ -215,18 +199,6 @@ class ReaderReplacer:
             "column_name_alias": node["column_name_alias"],
             "sample": node["sample"],
         }
-
-
-def _split_overloads(tokens: Sequence[Token]) -> list[list[Token]]:
-    """A table macro's own commas are outside brackets too, but only a new overload has AS TABLE after one."""
-    overloads: list[list[Token]] = []
-    for part in split_tokens(tokens, ","):
-        is_table_head = part[(find_token(part, "AS") or -1) + 1].word == "TABLE" and part[0].text == "("
-        if not overloads or is_table_head or overloads[0][(find_token(overloads[0], "AS") or 0) + 1].word != "TABLE":
-            overloads.append(part)
-        else:
-            overloads[-1] += part
-    return overloads
 
 
 def _get_default_alias(path: str) -> str:

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+import duckdb
+
 from partita.duckdb_adapter.binder import Binder
 from partita.ir.quoting import quote_string
 from partita.model.errors import UnsupportedQueryError
@@ -51,6 +53,16 @@ def check_readable_setting(name: str) -> None:
     """The planner's connection has values of its own for the settings that do not affect results."""
     if name.lower() not in _SEMANTIC_SETTINGS:
         raise UnsupportedQueryError(f"current_setting({name!r})", "it describes a single process", "use a constant")
+
+
+def copy_settings(source: duckdb.DuckDBPyConnection, target: duckdb.DuckDBPyConnection) -> None:
+    """Sets those that affect results, if they differ. Some of them apply to the whole database of target."""
+    names = sorted(_SEMANTIC_SETTINGS)
+    query = f"SELECT {', '.join(f'system.main.current_setting({name!r})::VARCHAR' for name in names)}"
+    (values,), (target_values,) = (connection.execute(query).fetchall() for connection in (source, target))
+    for name, value, target_value in zip(names, values, target_values, strict=True):
+        if value != target_value:
+            target.execute(f"SET {name} = {quote_string(value)}")
 
 
 def capture_settings(binder: Binder, names: Iterable[str]) -> tuple[str, ...]:

@@ -12,7 +12,6 @@ import xxhash
 from partita.duckdb_adapter.reader_options import (
     PATH_FUNCTION_NAMES,
     READER_FORMATS,
-    SINGLE_FILE_FUNCTION_NAMES,
     evaluate_option,
     normalize_options,
 )
@@ -27,7 +26,7 @@ from partita.sources.delta_scan import resolve_delta_scan
 from partita.sources.errors import translate_duckdb_error
 from partita.sources.estimates import estimate_source
 from partita.sources.input_files import build_no_match_error
-from partita.sources.listing import escape_glob, get_listing_format, make_absolute
+from partita.sources.listing import get_listing_format, make_absolute
 from partita.sources.manifests import count_excess_bucket_rows, find_common_bucketing
 from partita.sources.resolved_inputs import ResolvedInputs
 
@@ -109,16 +108,15 @@ def _resolve_paths(
     resolved_inputs: ResolvedInputs,
 ) -> tuple[Source, tuple[InputFile, ...]]:
     """The source has no columns. A directory in its listing has a final slash, and no version."""
-    patterns = tuple(map(escape_glob, paths) if function_name.startswith("read_single_") else paths)
     allows_empty_pattern = function_name in ("glob", "read_text", "read_blob") or bool(
         evaluate_option(connection, options, "allow_empty", "BOOLEAN")
     )
-    listing = resolved_inputs.list_files((get_listing_format(function_name), patterns, allows_empty_pattern))
-    if function_name in SINGLE_FILE_FUNCTION_NAMES and len(listing.schema_paths) != 1:
+    listing = resolved_inputs.list_files((get_listing_format(function_name), tuple(paths), allows_empty_pattern))
+    if function_name == "sniff_csv" and len(listing.schema_paths) != 1:
         raise PlanningError(f"{function_name} reads one file, but {paths[0]} matches {len(listing.schema_paths)}")
     resolved_inputs.serve_objects(connection, paths, listing.files)
     files = (*listing.files, *(InputFile(f"{make_absolute_path(path)}/") for path in listing.directories))
-    call = SourceCall(function_name, tuple(map(make_absolute, patterns)), {}, "")
+    call = SourceCall(function_name, tuple(map(make_absolute, paths)), {}, "")
     source = Source("parquet", describe_paths(paths), {}, (), len(files), 0, 0, {}, call=call)
     return msgspec.structs.replace(source, expanded_paths=tuple(listing.schema_paths)), files
 

@@ -7,6 +7,7 @@ holds a compressed file in memory. A piece also bounds the size of a vector of w
 import errno
 import io
 import itertools
+import re
 import threading
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
@@ -17,7 +18,7 @@ from typing import Any
 import msgspec
 import xxhash
 
-from partita.duckdb_adapter.file_system import PythonFileSystem
+from partita.duckdb_adapter.file_system import PARENT_DIRECTORY, PythonFileSystem
 from partita.duckdb_adapter.reader_options import infer_codec
 from partita.duckdb_adapter.reader_sql import format_function_call, format_path_list
 from partita.formats.csv.chunks import CHUNK_BYTES, count_chunks
@@ -28,8 +29,12 @@ from partita.model.errors import InputFileError
 from partita.model.object_version import ObjectVersion
 
 _PROTOCOL = "partita-csv"
-_PATH_FORMAT = _PROTOCOL + "://{key}-{listing_number:x}-{index:x}-{piece_count:x}-{version}@{path}"
-"""key is that of the dialect, listing_number counts the listed files of this process, and version is hexadecimal."""
+_PATH_FORMAT = _PROTOCOL + ":///{key}-{listing_number:x}-{index:x}-{piece_count:x}-{version}@{path}"
+"""key is that of the dialect, listing_number counts the listed files of this process, and version is hexadecimal.
+
+allowed_directories accepts the URL only with its third slash, and with PARENT_DIRECTORY in place of each '..'.
+"""
+_PARENT_COMPONENT = re.compile(r"(?<![^/])\.\./")
 _VERSIONS_OPTION = "file_versions"
 _MAX_OPEN_FILE_COUNT = 8
 _MAX_EXPANSION_RATIO = 3
@@ -57,7 +62,8 @@ def format_piece_call(options: Mapping[str, str], paths: Sequence[str]) -> str:
     if "filename" not in options:
         return call
     name = quote_identifier(unquote_string(options["filename"]))
-    return f"(SELECT * REPLACE (substr({name}, strpos({name}, '@') + 1) AS {name}) FROM {call})"
+    path_sql = f"replace(substr({name}, strpos({name}, '@') + 1), '{PARENT_DIRECTORY}', '../')"
+    return f"(SELECT * REPLACE ({path_sql} AS {name}) FROM {call})"
 
 
 def _list_piece_paths(paths: Sequence[str], dialect: Dialect, versions: Mapping[str, ObjectVersion]) -> list[str]:
@@ -69,8 +75,11 @@ def _list_piece_paths(paths: Sequence[str], dialect: Dialect, versions: Mapping[
         # The query's filters may exclude the file. Otherwise reading it fails.
         with suppress(OSError, ValueError, InputFileError):
             piece_count = count_chunks(path, infer_codec(path, dialect.compression), version)
-        fields = {"key": key, "listing_number": next(_listing_numbers), "piece_count": piece_count, "path": path}
-        fields["version"] = msgspec.msgpack.encode(version).hex()
+        fields = {"key": key, "listing_number": next(_listing_numbers), "piece_count": piece_count}
+        fields |= {
+            "version": msgspec.msgpack.encode(version).hex(),
+            "path": _PARENT_COMPONENT.sub(PARENT_DIRECTORY, path),
+        }
         piece_paths += [_PATH_FORMAT.format(index=index, **fields) for index in range(piece_count)]
     return piece_paths
 
@@ -125,8 +134,8 @@ class PieceFileSystem(PythonFileSystem):
             raise
 
     def _read_piece(self, piece_path: str) -> bytes:
-        prefix, _, path = piece_path.removeprefix(f"{_PROTOCOL}://").partition("@")
-        key, listing_number, *numbers, version_text = prefix.split("-")
+        prefix, _, path = piece_path.replace(PARENT_DIRECTORY, "../").partition("@")
+        key, listing_number, *numbers, version_text = prefix.rpartition("/")[2].split("-")
         index, piece_count = (int(text, 16) for text in numbers)
         file = self._open_files.pop(listing_number, None)
         if file is None or file.index > index:
