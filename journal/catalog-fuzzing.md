@@ -173,6 +173,9 @@ The details behind [fuzzing.md](../docs/internals/fuzzing.md), for format versio
 | `outputs` | Several `COPY` statements over common views, with the constructs of `nesting` |
 | `scripts` | Tables that are created, extended, replaced and dropped, and variables from them, with the constructs of `nesting` |
 | `recursions` | Each form of `WITH RECURSIVE`, with those constructs in its anchor, its step and its readers |
+| `orders` | Order-dependent readers of tables, with variables from them. Where the script leaves a table's order open, each reader must agree with `row_number() OVER ()`. |
+| `anchors` | Recursions whose anchor is empty, with steps that return rows even then |
+| `pipelines` | The steps of `selections`, with small joins and filters that can fail, as CTEs or as tables |
 | `nesting` | Many constructs inside each other, over partitioned, bucketed and drifting tables |
 
 ### Execution

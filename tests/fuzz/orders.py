@@ -20,7 +20,6 @@ _READERS = (
     "SELECT first(h {by}) AS f, any_value(v {by}) AS a, count(DISTINCT r) AS n FROM {t}",
     "SELECT k, string_agg(h, ',' {by}) AS s FROM {t} GROUP BY k",
     "SELECT k, last(v {by}) AS l, last(h {by}) AS lh FROM {t} GROUP BY k",
-    "SELECT k, first(h {by}) AS f FROM {t} GROUP BY ROLLUP (k)",
     "SELECT DISTINCT ON (k) h, v FROM {t} {by}",
     "SELECT h, lag(h) OVER ({by}) AS p, row_number() OVER ({by}) AS i FROM {t}",
     "SELECT h, sum(r) OVER ({by} ROWS UNBOUNDED PRECEDING)::BIGINT AS s FROM {t}",
@@ -29,6 +28,7 @@ _READERS = (
     "SELECT first(h {by}) = getvariable('head') AS is_head FROM {t}",
 )
 _UNSTABLE_READERS = (
+    "SELECT k, first(h {by}) AS f FROM {t} GROUP BY ROLLUP (k)",
     "SELECT h, v FROM {t} ORDER BY r {then} LIMIT 5",
     "SELECT h FROM {t} ORDER BY r DESC {then} OFFSET 5",
     "SELECT DISTINCT ON (k) h, v FROM {t} ORDER BY k, r {then}",
@@ -41,7 +41,7 @@ _UNSTABLE_READERS = (
     "SELECT h FROM {t} ANTI JOIN range(1) AS groups(k) USING (k) {by} LIMIT 6",
     "SELECT h FROM {t} LEFT JOIN (SELECT DISTINCT k FROM {t}) USING (k) {by} LIMIT 6",
 )
-"""DuckDB's sorts and joins may reorder the tied rows of these."""
+"""DuckDB's sorts, joins and grouping sets may reorder the tied rows of these."""
 
 
 class OrderGenerator(QueryGenerator):

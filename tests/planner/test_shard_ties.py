@@ -1,6 +1,7 @@
 """shard_count orders ties in ASOF joins, but not in aggregates, windows and limits (journal/bugs/bug-shard-ties.md)."""
 
 import operator
+from unittest import mock
 
 import duckdb
 import pyarrow as pa
@@ -8,7 +9,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.execution import nominal_memory
+from partita.model import thresholds
+from partita.model.errors import PlanningError
 from partita.model.settings import JobSettings
+from partita.optimizer.measurement import measure_plan
 from tests.support.inline import run_script
 
 
@@ -76,3 +80,22 @@ def test_asof_ties_follow_file_order(tmp_path, comparison, kind, bucket_count):
     matches = [(row["id"], find_match_id(row)) for row in rows]
     expected = [match for match in matches if kind == "LEFT" or match[1] is not None]
     assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet' ORDER BY id").fetchall() == expected
+
+
+def test_timeout_of_a_sample_does_not_change_the_shuffle_of_a_table(tmp_path, monkeypatch):
+    monkeypatch.setattr(thresholds, "MIN_SAMPLED_INPUT_BYTES", 0)
+    monkeypatch.chdir(tmp_path)
+    for name in "abc":
+        rows = f"SELECT range AS id, range % 100 AS k, 'page' AS url FROM range(1000) ORDER BY hash(id || '{name}')"
+        duckdb.execute(f"COPY ({rows}) TO '{name}.parquet'")
+    table = """CREATE TABLE t AS SELECT a.id, (SELECT count(*) FROM range(9) r(n) WHERE n = a.k) AS n
+        FROM 'a.parquet' a JOIN 'b.parquet' b ON a.id = b.id JOIN 'c.parquet' c ON b.id = c.id
+        WHERE a.url LIKE 'p%' AND c.k < 5"""
+
+    def write_shards(name):
+        run_script(f"{table}; COPY t TO '{name}' (FORMAT parquet)", JobSettings(shard_count=2))
+        return duckdb.sql(f"FROM '{name}/*.parquet'").fetchall()
+
+    expected = write_shards("sampled")
+    monkeypatch.setattr(measure_plan, "_measure_probe", mock.Mock(side_effect=PlanningError("timeout")))
+    assert len(expected) == 50 and write_shards("timed_out") == expected

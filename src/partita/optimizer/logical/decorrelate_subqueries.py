@@ -50,7 +50,8 @@ def decorrelate_subqueries(root: Operator, context: PlanContext) -> Operator:
     join = replace(root, left=decorrelate_subqueries(root.left, context))
     outer_row_count = math.inf
     if not context.settings.table:  # The identities of a table's rows must not depend on an estimate.
-        measure_narrow_filters(join, context)
+        if not context.settings.shard_count:  # A sample may time out, and the order of joins decides the shuffle.
+            measure_narrow_filters(join, context)
         outer_row_count = estimate_row_count(join.left, context)
 
     def eliminate_domain(operator: Operator) -> Operator:
