@@ -25,12 +25,13 @@ REFUSED_SEEDS = {
     "recursions": {1, 2, 11, 16, 20},
 }
 DATA_ERROR_SEEDS = {"recursions": {15}}
+SEED_COUNTS = {"orders": 8, "anchors": 8, "pipelines": 8}
 
 
 @pytest.mark.parametrize("generator_name", GENERATOR_NAMES)
 def test_random_queries_match_duckdb(tmp_path: Path, generator_name: str) -> None:
     check = DifferentialCheck(generator_name, 0, tmp_path)
-    for seed in range(SEEDS_PER_DATASET):
+    for seed in range(SEED_COUNTS.get(generator_name, SEEDS_PER_DATASET)):
         outcome = check.check_seed(seed)
         is_known_refusal = outcome.status.startswith("refused") and seed in REFUSED_SEEDS.get(generator_name, ())
         expected_status = "data_error" if seed in DATA_ERROR_SEEDS.get(generator_name, ()) else "matched"
