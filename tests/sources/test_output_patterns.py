@@ -45,3 +45,13 @@ def test_pattern_that_covers_an_earlier_target_is_refused(pattern, options):
 )
 def test_pattern_that_covers_no_target_is_accepted(pattern):
     assert len(plan_second_night(pattern).listings[0]) == 1
+
+
+@pytest.mark.parametrize("function_name", ["glob", "read_parquet"])
+def test_variable_that_covers_an_earlier_target_is_refused(function_name):
+    variable = f"SET VARIABLE n = (SELECT count(*) FROM {function_name}('nights/*/kept/*.parquet'));"
+    first_copy = "COPY (SELECT 2 AS id) TO 'nights/2/kept' (FORMAT parquet);"
+    last_copy = "COPY (SELECT getvariable('n') AS n) TO 'nights/2/total' (FORMAT parquet);"
+    with pytest.raises(UnsupportedQueryError, match=r"after the COPY to \S+/nights/2/kept"):
+        plan_job(parse_script(first_copy + variable + last_copy), JobSettings())
+    assert len(plan_job(parse_script(variable + first_copy + last_copy), JobSettings()).variable_files) == 1

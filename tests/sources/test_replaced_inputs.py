@@ -108,6 +108,15 @@ def test_reader_checks_the_files_that_it_receives_from_glob(cluster, path, messa
     assert read_variable(cluster, f"{value} WHERE file NOT LIKE '%/x.parquet'", query=query) == 8
 
 
+def test_reader_checks_the_directories_that_it_receives_from_glob(cluster):
+    os.makedirs("lake/_temporary/flat")
+    duckdb.execute("COPY (SELECT 9 AS id, 0 AS k) TO 'lake/_temporary/flat/x.parquet'")
+    query = "SELECT count(*) FROM read_parquet(getvariable('v'))"
+    with pytest.raises(PlanningError, match="marks unfinished"):
+        read_variable(cluster, "SELECT list(file) FROM glob('lake/*/flat')", query=query)
+    assert read_variable(cluster, "SELECT list(file) FROM glob('lake/[ab]/flat')", query=query) == 8
+
+
 def test_glob_does_not_omit_an_output_that_is_named_like_a_file(cluster):
     write_output(cluster, "SELECT 5 AS id", "clean/day.parquet")
     with pytest.raises(PlanningError, match="is an output directory"):

@@ -2,14 +2,12 @@
 
 import os
 import time
-from contextlib import suppress
 from pathlib import Path
 
 import duckdb
 import pytest
 
 from partita.client.request import JobRequest
-from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from tests.sources.test_file_catalog import CLOCK_TICK_SECONDS
@@ -38,10 +36,9 @@ def test_refresh_keeps_no_row_of_a_file_with_an_unchanged_size_footer_and_modifi
         file.seek(file.read().index(old_text.encode() * 30))
         file.write(b"7" * 32)
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-    with suppress(*[PermanentTaskError] * is_output):  # The page of an output has a checksum.
-        cluster.run_request(request)
-        texts = dict(zip(*read_with_deltalake(Path("table").absolute()).to_pydict().values(), strict=True))
-        assert texts[500] == "7" * 32 + old_text * 29
+    cluster.run_request(request)
+    texts = dict(zip(*read_with_deltalake(Path("table").absolute()).to_pydict().values(), strict=True))
+    assert texts[500] == "7" * 32 + old_text * 29
 
 
 @pytest.mark.parametrize(

@@ -64,6 +64,7 @@ def submit_query(cluster, value, query, job_id=None):
         "SELECT list(file) FROM glob('in/*/')",
         "SELECT list(file) FROM glob('in/**/')",
         "SELECT count(*) FROM glob([])",
+        "SELECT count(*) FROM glob(['', 'absent/../in', 'in/day=0/a.json/x'])",
         "SELECT count(*) FROM read_text([]::VARCHAR[])",
         "SELECT max(id) FROM query('FROM ''in/*/*.parquet'';')",
         "SELECT max(t.id) FROM query_table(['in/day=0/*.parquet', 'in/day=1/*.parquet'], true) t",

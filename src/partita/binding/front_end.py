@@ -79,6 +79,8 @@ class BoundScript:
     pins_clock: bool
     """Binding the same script again could give other constants."""
     variable_files: tuple[InputFile, ...]
+    variable_sources: tuple[tuple[SetupStatement, Source], ...]
+    """What the client has read or listed, each with its SET VARIABLE."""
     warnings: tuple[str, ...]
 
 
@@ -150,6 +152,7 @@ class _ScriptBinder:
             tuple(name for name in settings if not is_semantic_setting(name)),
             self._has_file_variable or bool(_list_script_names(script) & _UNREPEATABLE_NAMES),
             tuple(self._sources.variable_files),
+            tuple(self._sources.variable_sources),
             tuple(dict.fromkeys(self._sources.warnings)),
         )
 

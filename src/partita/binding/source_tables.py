@@ -46,7 +46,9 @@ class SourceTables:
         self.sources: list[Source] = []
         self.listings: list[tuple[InputFile, ...]] = []
         self.variable_files: list[InputFile] = []
+        self.variable_sources: list[tuple[SetupStatement, Source]] = []
         self.warnings: list[str] = []
+        self._path_function_sources: list[Source] = []
         self._path_function_files: list[InputFile] = []
         self._path_function_paths: list[str] = []
         """Those that the path functions of the next variable open, as they spell them."""
@@ -58,6 +60,7 @@ class SourceTables:
         source, listing = self._resolve(self.file_connection, str(call.function_name), call.paths, dict(call.options))
         assert source.expanded_paths is not None
         self.variable_files += listing
+        self._path_function_sources.append(source)
         if call.function_name != "glob":
             self._path_function_files += (file for file in listing if file.planned_version)
             self._path_function_paths += source.expanded_paths
@@ -86,6 +89,9 @@ class SourceTables:
             *self._path_function_paths,
             *(file.path for index in indexes.values() for file in self.listings[index]),
         ]
+        sources = *self._path_function_sources, *(self.sources[index] for index in indexes.values())
+        self.variable_sources += ((statement, source) for source in sources)
+        self._path_function_sources.clear()
         if not paths:
             _evaluate_variable(self._binder, statement, script.functions, query)
             return

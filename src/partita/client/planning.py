@@ -75,13 +75,14 @@ def plan_request(
     if replaces_files:
         with open_mount(storage, script.output_path) as location:
             manifest = find_current_manifest(*location)
-    files = [file for _, listing in sources for file in listing]
+    files = [file for source, listing in sources if source.table_path or request.overwrite for file in listing]
     table_paths = [item.source.table_path for item in sources if item.source.table_path]
     own_paths = _find_own_paths(files, table_paths, script.output_path, manifest)
     # The patterns count too, because an absent output matches none.
-    is_table = request.settings.table is not None
+    is_table, listed_paths = request.settings.table is not None, {file.path for file in files}
     reads_output = bool(own_paths) or (
-        request.overwrite and any(may_match_output(item.source, script, is_table=is_table) for item in sources)
+        request.overwrite
+        and any(may_match_output(item.source, script, is_table=is_table, other_paths=listed_paths) for item in sources)
     )
     if reads_output and request.overwrite and request.job_id is None:
         raise JobIdRequiredError(f"the script reads {script.output_path}, which it replaces. Such an update in place")

@@ -276,7 +276,7 @@ def open_logical_plan(
             if item.kind in ("scalar", "arrow") and (identity := item.reuse_identity)
             if fold_case(item.name) not in context.try_function_names  # A suppressed error may be transient.
         }
-        refuse_reading_earlier_members(script, outputs, context)
+        refuse_reading_earlier_members(script, outputs, bound.variable_sources, context)
         root = build_member_root(outputs) if script.members else outputs[0]
         check_round_trip(reader, binder)
         context.has_fixed_plan = bool(settings.shard_count) and (not tables or combines_input_rows(root, context))

@@ -9,7 +9,7 @@ from msgspec.structs import asdict, replace
 
 from partita.binding.source_tables import SourceResolver
 from partita.duckdb_adapter.copy_options import check_text_options
-from partita.duckdb_adapter.script import Script
+from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.ir.context import PlanContext
 from partita.ir.operators import Output, Scan, walk_operators
 from partita.ir.sharing import list_shared_ids
@@ -71,18 +71,29 @@ def refuse_reading_members(script: Script, resolve: SourceResolver) -> SourceRes
     return resolve_other_source if script.members else resolve
 
 
-def refuse_reading_earlier_members(script: Script, outputs: Sequence[Output], context: PlanContext) -> None:
+def refuse_reading_earlier_members(
+    script: Script,
+    outputs: Sequence[Output],
+    variable_sources: Sequence[tuple[SetupStatement, Source]],
+    context: PlanContext,
+) -> None:
     """A glob may cover the target of an earlier COPY, which does not exist yet. outputs are those of script.outputs."""
+    pairs = [
+        (source, member)
+        for (statement, source), member in itertools.product(variable_sources, script.members)
+        if statement in script.setup_statements[len(member.setup_statements) :]
+    ]
     for index, output in enumerate(outputs):
         trees = [output, *(context.shared[shared_id] for shared_id in list_shared_ids(output, context))]
         sources = [node.source for tree in trees for node in walk_operators(tree) if isinstance(node, Scan)]
-        for source, member in itertools.product(sources, script.members[:index]):
-            if may_match_output(source, member):
-                raise UnsupportedQueryError(
-                    f"Reading {source.description} after the COPY to {member.output_path}",
-                    "it covers that target, and no output exists before all are complete",
-                    "narrow the path and add the common query from a view, or run the COPY as a later job",
-                )
+        pairs += itertools.product(sources, script.members[:index])
+    for source, member in pairs:
+        if may_match_output(source, member):
+            raise UnsupportedQueryError(
+                f"Reading {source.description} after the COPY to {member.output_path}",
+                "it covers that target, and no output exists before all are complete",
+                "narrow the path and add the common query from a view, or run the COPY as a later job",
+            )
 
 
 def describe_sink(script: Script, outputs: Sequence[Output], builder: StageBuilder) -> Sink:

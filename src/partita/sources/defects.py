@@ -96,9 +96,9 @@ def _is_file_removed(path: str, listed_files: Sequence[InputFile], plan: Plan, j
                 relative_path = PurePath(file.path).relative_to(directory)
                 status = os.stat(relative_path, dir_fd=descriptor)  # noqa: TID251
                 if status.st_dev == device and is_listed_version(file, plan.watermark_ns, build_version(status)):
-                    name = PurePath(path).relative_to(directory).parts[0]
-                    # The second lookup shows an overwrite that has finished, and removed its marker, in between.
-                    return not find_absent_output(path) and confirm_absence(name, descriptor)
+                    name, *inner_names = PurePath(path).relative_to(directory).parts
+                    # The last lookup shows an overwrite that has finished, and removed its marker, in between.
+                    return not (inner_names and find_absent_output(path)) and confirm_absence(name, descriptor)
     return False
 
 

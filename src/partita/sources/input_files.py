@@ -139,18 +139,17 @@ def match_patterns(
 
 
 def check_selected_files(expansion: Expansion, file_format: str, paths: Collection[str]) -> None:
-    """Applies a reader's checks to the files of a glob() that it receives. paths are absolute and normalized."""
-    names_by_directory = {
-        directory: selected_names
-        for directory, names in expansion.names_by_directory.items()
-        if (selected_names := [name for name in names if make_absolute_path(directory + name) in paths])
-    }
-    if names_by_directory:
+    """Applies a reader's checks to the matches of a glob() that it receives. paths are absolute and normalized."""
+    read_paths = [
+        path for path in (*expansion.paths, *expansion.matched_directories) if make_absolute_path(path) in paths
+    ]
+    names_by_directory: dict[str, list[str]] = {}
+    for directory, separator, name in (path.rpartition("/") for path in read_paths):
+        names_by_directory.setdefault(directory + separator, []).append(name)
+    if read_paths:
         refuse_work_files(dataclasses.replace(expansion, names_by_directory=names_by_directory))
-        read_paths = [directory + name for directory, names in names_by_directory.items() for name in names]
-        find_committed_files(
-            expansion, file_format, [path for path in read_paths if not path.endswith(OUTPUT_MANIFEST_NAME)]
-        )
+        data_paths = [path for path in read_paths if not path.endswith(OUTPUT_MANIFEST_NAME)]
+        find_committed_files(expansion, file_format, data_paths)
 
 
 def build_listing(matches: Matches, metadata: Mapping[str, ObjectMetadata]) -> Listing:

@@ -440,6 +440,16 @@ def _refuse_dangling_directories(parent: str, entries: _DirectoryEntries, compon
         _refuse_dangling_symlinks([] if _FILE_EXTENSION.search(name) else [parent + name])
 
 
+def list_matching_directories(parents: Sequence[str], component: str) -> list[str]:
+    """Returns the directories and the dangling links that component matches. Each parent ends in a slash."""
+    listings = map(_omit_internal_directories, _list_input_directories(parents) if parents else ())
+    return [
+        f"{parent}{name}/"
+        for parent, entries in zip(parents, listings, strict=True)
+        for name in fnmatch.filter([*entries.directory_names, *entries.dangling_names], component)
+    ]
+
+
 def _list_input_directories(directories: Sequence[str]) -> list[DirectoryListing | None]:
     store, listings = select_store(directories[0]), {}
     for directory in (item for item in directories if f"/{item}".endswith(f"/{_RECOVERY_DIRECTORY}")):

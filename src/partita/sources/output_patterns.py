@@ -1,20 +1,25 @@
 """Finds out whether the patterns of a source cover an output that may not exist yet."""
 
-import fnmatch
 import os
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 from partita.duckdb_adapter.script import Script
-from partita.files.posix.directories import list_directories
 from partita.files.posix.file_systems import parse_mount_table, read_mount_table
 from partita.files.posix.identity import DirectoryIdentifier
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.paths import is_object_url, normalize_path
 from partita.model.plan import Source
 from partita.sources import output_names
-from partita.sources.listing import ANY_FORMAT, GLOB_CHARACTER, get_listing_format, infer_format, matches_directories
+from partita.sources.listing import (
+    ANY_FORMAT,
+    GLOB_CHARACTER,
+    get_listing_format,
+    infer_format,
+    list_matching_directories,
+    matches_directories,
+)
 from partita.sources.output_names import RECURSIVE_COMPONENT, PathTemplate, build_literal_path, may_match_path
 from partita.storage.interface import translate_storage_errors
 
@@ -22,13 +27,18 @@ _ESCAPED_CHARACTER = re.compile(r"\[([*?\[])\]")
 
 
 @translate_storage_errors()
-def may_match_output(source: Source, script: Script, *, is_table: bool = False) -> bool:
-    """Whether the patterns of source would list a file of the script's output, if that existed."""
+def may_match_output(
+    source: Source, script: Script, *, is_table: bool = False, other_paths: Collection[str] = ()
+) -> bool:
+    """Whether the patterns of source would list a file of the script's output, if that existed.
+
+    other_paths are existing files outside the output. A pattern that names one needs no lookup.
+    """
     if source.call is None:
         return False
     identifier, file_format = DirectoryIdentifier(), get_listing_format(source.call.function_name)
     matcher = _OutputMatcher(script, is_table, file_format, identifier)
-    return any(map(matcher.match_pattern, source.call.patterns))
+    return any(matcher.match_pattern(pattern) for pattern in source.call.patterns if pattern not in other_paths)
 
 
 @dataclass
@@ -95,15 +105,10 @@ class _OutputMatcher:
 
 
 def _expand_component(directories: Sequence[str], component: str) -> list[str]:
-    if not GLOB_CHARACTER.search(component):
-        return [os.path.join(directory, component) for directory in directories]
-    parents = [os.path.join(directory, "") for directory in directories if not is_object_url(directory)]
-    return [
-        parent + name
-        for parent, listing in zip(parents, list_directories(parents), strict=True)
-        if listing
-        for name in fnmatch.filter([*listing.directory_names, *listing.dangling_names], component)
-    ]
+    parents = [os.path.join(directory, "") for directory in directories]
+    if GLOB_CHARACTER.search(component):
+        return list_matching_directories(parents, component)
+    return [parent + component for parent in parents]
 
 
 def _list_mount_points(directories: Sequence[str]) -> list[str]:

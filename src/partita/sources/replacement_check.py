@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from partita.files.interface import DirectoryListing
 from partita.files.posix.directories import list_directories
-from partita.files.posix.real_paths import resolve_real_path
+from partita.files.posix.real_paths import read_file_mode, resolve_real_path
 from partita.files.posix.revalidation import revalidate_entry
 from partita.model.paths import is_object_url
 from partita.storage.layout import REPLACEMENT_MARKER_PREFIX, format_marker_suffix
@@ -23,9 +23,11 @@ def find_absent_output(path: str) -> AbsentOutput | None:
 
     Raises FileNotFoundError if path has appeared since, and another OSError if its directory cannot be listed.
     """
-    if is_object_url(path):  # Only tables are written there, and none is renamed.
+    if not path or is_object_url(path):  # An object store has only tables, and none is renamed.
         return None
-    absent_path = resolve_real_path(path or ".")
+    while (parent := os.path.dirname(path)) not in ("", path) and not read_file_mode(parent):
+        path = parent
+    absent_path = resolve_real_path(path)
     while (listing := _list_directory(parent := os.path.dirname(absent_path))) is None:
         absent_path = parent
     name = os.path.basename(absent_path)

@@ -95,7 +95,7 @@ class ResolvedInputs:
         def list_once() -> Matches:
             min_count = thresholds.MAX_VERSIONED_FILE_COUNT + 1 if self._may_defer else math.inf
             matches = match_patterns(*arguments, self._output_path, min_count)
-            self._check_globbed_files(arguments[0], matches)
+            self._check_globbed_paths(*arguments[:2])
             if not (any(matches.entry_ids) and self._can_defer_versions(matches)):
                 matches.entry_ids = ()
             self._read_matches(matches, [path for path, entry_id in matches.iterate_entries() if not entry_id])
@@ -152,11 +152,11 @@ class ResolvedInputs:
             self.listings = {key: build_listing(matches, self._metadata) for key, matches in names.matches.items()}
         return has_changed
 
-    def _check_globbed_files(self, file_format: str, matches: Matches) -> None:
-        """A reader's path may come from the result of glob(). A reader's own globs have been checked."""
+    def _check_globbed_paths(self, file_format: str, patterns: Iterable[str]) -> None:
+        """The patterns of a reader may be the result of glob()."""
         expansions = [expansion for item in self._matches.values() for expansion in item.unchecked_globs]
-        if expansions and file_format != ANY_FORMAT and not matches.has_only_globs:
-            paths = set(map(make_absolute_path, matches.paths))
+        if expansions and file_format != ANY_FORMAT:
+            paths = set(map(make_absolute_path, patterns))
             for expansion in expansions:
                 check_selected_files(expansion, file_format, paths)
 
