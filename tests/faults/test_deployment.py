@@ -178,7 +178,7 @@ def test_driver_removes_the_ticket_of_a_failed_job_from_a_sticky_directory(share
     storage = ("--storage", cluster.storage.directory)
     result = run_as_user(FIRST_USER_ID, "run", directory / "job.sql", *storage, "--job-id=job", "--detach", umask=umask)
     assert result.returncode == 0, result.stderr
-    (ticket_path,) = directory.glob(".partita-*/*")
+    (ticket_path,) = directory.glob(".partita-*/ticket-permit")
     cluster.python_command = build_python_command(WORKER_USER_ID)
     cluster.start_worker()
     wait_until(lambda: not ticket_path.exists(), "the removal of the ticket")

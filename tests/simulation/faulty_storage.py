@@ -126,6 +126,13 @@ class FaultyStorage:
     def create_directory(self, path: str, umask: int = 0) -> None:
         self._call("mkdir", self._file_system.create_directory, path)
 
+    def share_directory(self, path: str) -> None:
+        """The simulated file system has no modes."""
+
+    def create_null_link(self, path: str) -> None:
+        with suppress(FileExistsError):
+            self.create_inline_record(path, b"")
+
     def link(self, source: str, target: str) -> None:
         self._call("link", self._file_system.link, source, target)
 

@@ -165,11 +165,16 @@ def test_gc_removes_only_old_abandoned_submissions(storage):
     assert collect_garbage(storage, time.time() + 2 * DAY_SECONDS).removed_file_count == 1
 
 
+def count_files(directory):
+    return sum(path.is_symlink() or not path.is_dir() for path in Path(directory).rglob("*"))
+
+
 def test_cleanup_does_not_follow_symbolic_links(storage, store, tmp_path):
     (tmp_path / "data").mkdir()
     (tmp_path / "data" / "file").touch()
     os.symlink(tmp_path / "data", storage.resolve_path(f"{store.job_directory}/link"))
-    assert clean_up_job(store, store.commit_latest_decision(Cancellation())) == 1
+    file_count = count_files(storage.resolve_path(store.job_directory))
+    assert clean_up_job(store, store.commit_latest_decision(Cancellation())) == file_count
     assert (tmp_path / "data" / "file").exists()
 
 
@@ -206,7 +211,8 @@ def test_gc_continues_after_files_that_only_the_user_of_the_cluster_may_remove(s
         patch.setattr(PosixStorage, "remove_file", remove_file)
         assert len(collect_garbage(storage, time.time()).problems) == 2
     assert list_open_job_ids(storage) == []
-    assert empty_trash(storage) == (2, [])
+    file_count = count_files(storage.resolve_path("trash"))
+    assert file_count >= 2 and empty_trash(storage) == (file_count, [])
     assert storage.list_directory("trash") == []
 
 

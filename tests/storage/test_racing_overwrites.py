@@ -16,7 +16,6 @@ from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.job import Failure, Resumption
 from partita.sources.listing import expand_path
 from partita.storage import layout
-from partita.storage.commit_tickets import create_ticket
 from partita.storage.committer import commit_resumption, publish_output
 from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
@@ -205,7 +204,8 @@ def test_paused_driver_leaves_no_lock_after_the_failure_of_its_job(storage, outp
 
 
 def test_recursive_readers_ignore_a_lock_and_a_ticket(storage, output_path, job):
-    create_ticket(storage, str(output_path.with_name(layout.TICKET_PREFIX) / layout.TICKET_NAME))
+    ticket_parent = Path(job.read_spec().ticket_path).parent
+    shutil.copytree(ticket_parent, output_path.with_name(ticket_parent.name), symlinks=True)
     interrupt_commit(create_job(storage, "new", output_path.with_name("new")), ("rename", "/new"))
     assert len(os.listdir(parent := output_path.parent)) == 3
     assert duckdb.sql(f"FROM '{parent}/**/*.parquet'").fetchall() == [(1,)]

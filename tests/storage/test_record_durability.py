@@ -55,7 +55,7 @@ def test_ticket_and_its_revocation_are_durable(storage, tmp_path, recorder):
     assert recorder.has_durable_name(ticket_path, tmp_path)
     directory_inode = ticket_path.parent.stat().st_ino
     assert JobClient.open(storage, "job").cancel() == "cancelled"
-    assert recorder.list_durable_entries(directory_inode) == set()
+    assert ticket_path.name not in dict(recorder.list_durable_entries(directory_inode))
 
 
 def test_commit_mark_and_checkpoint_are_durable(tmp_path, recorder):

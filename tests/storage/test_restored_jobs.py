@@ -23,12 +23,12 @@ from tests.support.jobs import commit_intent, commit_job, create_job, read_value
 
 
 def back_up_storage(storage):
-    shutil.copytree(storage.directory, f"{storage.directory}-backup")
+    shutil.copytree(storage.directory, f"{storage.directory}-backup", symlinks=True)
 
 
 def restore_storage(storage):
     shutil.rmtree(storage.directory)
-    shutil.copytree(f"{storage.directory}-backup", storage.directory)
+    shutil.copytree(f"{storage.directory}-backup", storage.directory, symlinks=True)
 
 
 def cancel_job(store):

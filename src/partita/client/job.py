@@ -1,5 +1,6 @@
 """Follows and controls one submitted job. The driver supplies progress; only storage supplies the outcome."""
 
+import logging
 import shlex
 import threading
 import time
@@ -30,7 +31,7 @@ from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberSt
 from partita.model.task import FileSnapshot
 from partita.storage import layout
 from partita.storage.cluster import find_latest_epoch_number, read_activity
-from partita.storage.commit_tickets import revoke_tickets
+from partita.storage.commit_tickets import TicketRemovalError, revoke_tickets
 from partita.storage.committer import commit_resumption, find_earlier_commit, record_earlier_commit
 from partita.storage.hot_key_values import add_hot_key_values
 from partita.storage.interface import is_present, translate_storage_errors
@@ -40,6 +41,7 @@ from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
 from partita.storage.submission import get_user_name
 
+_logger = logging.getLogger(__name__)
 _FINAL_STATUS_WAIT_SECONDS = 2.0
 _MIN_RETRY_SECONDS = 0.002
 _MAX_RETRY_SECONDS = 1.0
@@ -48,6 +50,7 @@ _MAX_DRIVER_DELAY_SECONDS = 30.0
 _CANCEL_WRITE_SECONDS = 20.0
 """A full MooseFS blocks a write for two minutes before it fails."""
 _REVOKE_TICKETS_SECONDS = 20.0
+_DRIVER_REVOCATION_SECONDS = 5.0
 _STALL_GRACE_SECONDS = 45.0
 """Added to the stall timeout, so that a driver that works can fail the job, or find a lost file, first."""
 
@@ -144,7 +147,7 @@ class JobClient:
             try:
                 status = _call_with_deadline(partial(self.get_status, wait_seconds), deadline)
                 if status.state in FINAL_JOB_STATES and self.spec.ticket_path:  # The outcome must survive a restore.
-                    _call_with_deadline(lambda: revoke_tickets(self.store, self.store.read_history()), deadline)
+                    self._confirm_outcome(_call_with_deadline(self.store.read_existing_history, deadline), deadline)
                 if status.state == "committed" and self.unread_paths:
                     self.check_input_was_read(_call_with_deadline(self.store.read_existing_history, deadline))
                 elif status.state not in FINAL_JOB_STATES:
@@ -155,7 +158,7 @@ class JobClient:
                 if time.monotonic() - storage_read_at >= self.spec.stall_timeout_seconds:
                     raise self.build_unknown_outcome_error(reason) from error
                 status = replace(status, state="stalled", stall_reason=reason, stall_seconds=None)
-            except NewInputError:
+            except (NewInputError, OutcomeUnknownError):
                 raise
             except PartitaError as error:
                 raise self.build_unknown_outcome_error(str(error)) from error
@@ -194,8 +197,7 @@ class JobClient:
         with self._report_unknown_outcome():
             is_blocked = wait([commit], _CANCEL_WRITE_SECONDS).not_done
             history = self.store.link_reserved_decision(cancellation) if is_blocked else commit.result()
-            deadline = time.monotonic() + _REVOKE_TICKETS_SECONDS
-            _call_with_deadline(partial(revoke_tickets, self.store, history), deadline)
+            self._confirm_outcome(history, time.monotonic() + _REVOKE_TICKETS_SECONDS)
         self.notify_driver()
         return history.job_state
 
@@ -212,7 +214,7 @@ class JobClient:
         """
         self._check_owner("resume", force)
         self._check_driver_version()
-        history = self.store.read_history()
+        history = self.store.read_existing_history()
         previous = history.get_run_options(self.spec)
         max_bad_files = previous.max_bad_files if max_bad_files is None else max_bad_files
         check_max_bad_files(max_bad_files)
@@ -236,7 +238,7 @@ class JobClient:
         from partita.sources.changes import find_replaced_files  # Imports DuckDB, which other commands do not need.
 
         job = PlannedJob(self.store.read_plan(), tuple(map(tuple, self.store.read_listings())))
-        history = self.store.read_history()
+        history = self.store.read_existing_history()
         has_failed, known_paths = history.state == "failed", history.get_run_options(self.spec).replaced_files
         return find_replaced_files(
             job, self.spec.script, self._read_snapshots, lambda path: has_failed or path in known_paths
@@ -270,6 +272,28 @@ class JobClient:
             f"the outcome of job {self.spec.job_id} is unknown: {reason}. "
             f"When storage is reachable, run: {self.format_command('status')}"
         )
+
+    def _confirm_outcome(self, history: JobHistory, deadline: float) -> None:
+        """Makes the outcome survive a restore. Raises OutcomeUnknownError if the job could commit after one.
+
+        A driver may have a permission that this process lacks. A restored job finds its own commit in the output.
+        """
+        timeout_at = time.monotonic() + _DRIVER_REVOCATION_SECONDS
+        while True:
+            try:
+                return _call_with_deadline(partial(revoke_tickets, self.store, history), deadline)
+            except TicketRemovalError as error:
+                message = f"job {self.spec.job_id} is {history.job_state}, but {error}"
+                if time.monotonic() < min(timeout_at, deadline - _MAX_RETRY_SECONDS):
+                    _call_with_deadline(self.notify_driver, deadline)
+                    time.sleep(_MAX_RETRY_SECONDS / 10)
+                elif history.state == "committed":
+                    return _logger.warning("warning: %s", message)
+                else:
+                    raise OutcomeUnknownError(
+                        f"{message}. Until it is removed, the job can commit after a restore of the storage directory. "
+                        f"With access to it, run: {self.format_command('wait')}"
+                    ) from error
 
     def _read_snapshots(self) -> Iterator[FileSnapshot]:
         has_directory = is_present(self.storage, self.store.job_directory)

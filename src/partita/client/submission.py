@@ -36,6 +36,7 @@ from partita.model.job import Failure, JobSpec
 from partita.model.paths import is_object_url
 from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
+from partita.storage.commit_tickets import has_retry_permit, is_ticket_valid
 from partita.storage.committer import check_output_path, find_recorded_write, get_committer
 from partita.storage.hot_key_values import create_value_file
 from partita.storage.posix import PosixStorage
@@ -191,6 +192,11 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         raise EarlierReleaseError(spec.job_id)
     if state == "failed":
         request.check_named_job_may_resume()
+        if not has_retry_permit(job.store, history):
+            raise UsageError(
+                f"job {spec.job_id} has failed, and its job directory was restored, copied or removed, so it may have "
+                f"been cancelled since. To continue it, run: {job.format_command('resume')}"
+            )
     if _is_stopped(job):
         # The fingerprint covers the umask, but the next run of a failed job can restrict its saved files.
         umask = job.store.read_plan_summary().sink.umask if state == "failed" else None
@@ -252,6 +258,10 @@ def _can_continue(job: JobClient, max_bad_files: int) -> bool:
     if history.is_final or is_publication_undone(job.store, job.spec, history):
         return False
     if history.job_state == "unknown":  # Only resume may publish its rows a second time.
+        return False
+    if history.state == "failed" and not has_retry_permit(job.store, history):
+        return False
+    if history.state == "running" and not is_ticket_valid(job.store, history):  # Its commit will fail.
         return False
     must_write = history.state == "failed" or (history.state == "running" and job.spec.overwrite)
     if must_write and find_recorded_write(job.store, job.spec):  # The job would not write again.

@@ -27,7 +27,7 @@ from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, 
 from partita.sources.defects import check_bad_file_unchanged, is_defect_current
 from partita.storage.cleanup import clean_up_job, empty_trash, list_discarded_paths, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
-from partita.storage.commit_tickets import revoke_tickets
+from partita.storage.commit_tickets import TicketRemovalError, revoke_tickets
 from partita.storage.committer import fail_job, link_output_files, publish_output, stage_output, write_table_checkpoint
 from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage
@@ -139,7 +139,8 @@ def _run_command(store: JobStore, command: commands.StorageCommand, clock_step_s
         case commands.FinalizeJob():
             if command.status is not None:
                 _try_write_status(store, command.history, command.status)
-            revoke_tickets(store, command.history)  # A new driver repeats it only while the job directory exists.
+            with suppress(TicketRemovalError):  # The job's clients report it.
+                revoke_tickets(store, command.history)  # A new driver repeats it only while the job directory exists.
             clean_up_job(store, command.history)
             if LOCAL_STORAGE_PREFIX not in store.storage.resolve_path(""):  # A local run stops its driver first.
                 write_table_checkpoint(store, command.history)

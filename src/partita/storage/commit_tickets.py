@@ -1,20 +1,27 @@
-"""A run of a cluster's job publishes only while its *ticket* exists: an empty directory outside the storage directory.
+"""A run of a cluster's job publishes only while its *ticket* is valid: a permit in an ancestor of the output.
 
 A storage directory that is restored from a backup lacks the later decisions, so its driver would otherwise commit a run
 that has ended. The end of a run removes the ticket, which needs no free space. The ticket has a parent of its own,
 which the writers of the storage directory share, so that they can remove it from any directory.
+
+A failed job has no ticket, and may be cancelled after the backup too. A repeated command therefore resumes it only
+while its *retry permit* is valid, which lies in the job directory until the cancellation.
 """
 
 import errno
+import os
 import posixpath
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import PurePath
+
+import xxhash
 
 from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
     JobNotFoundError,
+    PartitaError,
     PlanningError,
     StorageUnavailableError,
 )
@@ -23,18 +30,23 @@ from partita.model.paths import is_object_url
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
 from partita.storage.delta.log import DATA_DIRECTORY
-from partita.storage.interface import Storage, translate_storage_errors
+from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_path import is_output_present, open_mount
-from partita.storage.publisher import catch_permanent_error
+from partita.storage.permits import create_permit, is_permit_valid, remove_permit
+from partita.storage.publisher import PermanentError, catch_permanent_error
 from partita.storage.records import decode_record
 from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.trees import select_tree
 
 
+class TicketRemovalError(PartitaError):
+    """This process cannot remove the ticket of an ended run, so a restore could let that run commit."""
+
+
 @translate_storage_errors()
 def generate_ticket_path(storage: Storage, output_path: str) -> str:
-    """Return a new absolute path, or "" if a restore of the storage directory would also restore the output.
+    """Return a new absolute path, or "" for a local run and for a temporary output.
 
     It is in the highest writable ancestor of output_path, up to the one that contains the storage directory, because
     every driver can reach that one, and users rarely remove it. Raises PlanningError if none is writable.
@@ -44,7 +56,8 @@ def generate_ticket_path(storage: Storage, output_path: str) -> str:
         return f"{output_path}/{DATA_DIRECTORY}/{layout.TICKET_PREFIX}{storage.generate_token()}" if is_shared else ""
     real_paths = [storage.get_real_path(path) for path in ("", posixpath.dirname(output_path))]
     common_path = posixpath.commonpath(real_paths)
-    if common_path == real_paths[0] or read_commit_directory(storage) is not None:
+    is_temporary = layout.UNPUBLISHED_DIRECTORY_PATTERN.search(output_path)
+    if is_temporary or read_commit_directory(storage) is not None:
         return ""
     *ancestors, root_path = map(str, PurePath(output_path).parents)
     device_matches: list[bool] = []
@@ -54,7 +67,7 @@ def generate_ticket_path(storage: Storage, output_path: str) -> str:
                 # In a container, the ancestors of a mount are private to it.
                 device_matches.append(root.get_info(path).device == root.get_info(layout.JOBS_DIRECTORY).device)
                 if device_matches[-1] and root.is_writable(path):
-                    name = layout.TICKET_PREFIX + storage.generate_token()
+                    name = layout.TICKET_PREFIX + storage.generate_token() + layout.HIDDEN_SUFFIX
                     return posixpath.join(ancestor, name, layout.TICKET_NAME)
     if device_matches and not any(device_matches):  # No rename can publish an output on another file system.
         return ""
@@ -66,18 +79,23 @@ def generate_private_directory(storage: Storage) -> str:
 
 
 @translate_storage_errors()
-def create_ticket(storage: Storage, ticket_path: str) -> None:
+def create_ticket(store: JobStore, ticket_path: str) -> None:
     """Call before committing the record that names ticket_path, and after writing a private copy of the spec.
 
     That copy has ticket_path and lies in generate_private_directory, where gc finds it if the caller is killed.
     """
+    if not ticket_path:
+        return
+    storage = store.storage
+    with open_mount(storage, _get_retry_permit_path(store, ticket_path)) as location, suppress(FileNotFoundError):
+        create_permit(*location)  # The job directory may be lost, or the job cancelled meanwhile.
     if is_object_url(ticket_path):
         select_tree(storage, ticket_path).create_empty_file(ticket_path)
-    elif ticket_path:
+    else:
         with open_mount(storage, ticket_path) as (root, path):
             root.create_directory(parent_path := posixpath.dirname(path))
-            root.create_directory(path)
-            root.sync_directory(parent_path)
+            root.share_directory(parent_path)
+            create_permit(root, path)
             with suppress(PermissionError):  # An fsync needs read permission.
                 root.sync_directory(posixpath.dirname(parent_path))
 
@@ -94,23 +112,61 @@ def remove_ticket_if_full(storage: Storage, ticket_path: str) -> Iterator[None]:
         raise
 
 
+def is_ticket_valid(store: JobStore, history: JobHistory) -> bool:
+    """Return False if the ticket of the latest run was removed, or is a copy."""
+    ticket_path = _get_ticket_path(store, history)
+    if posixpath.basename(ticket_path) != layout.TICKET_NAME:  # An object, or the empty directory of 0.7.0.
+        return not ticket_path or is_output_present(store.storage, ticket_path)
+    with open_mount(store.storage, ticket_path) as (root, path), suppress(PermissionError):
+        return is_permit_valid(root, path)
+    return True  # As in is_output_present.
+
+
 def check_ticket(store: JobStore, history: JobHistory) -> None:
-    """Raise PlanningError if the ticket of the latest run was removed."""
-    path = history.get_run_options(store.cached_spec or store.read_spec()).ticket_path
-    if path and not is_output_present(store.storage, path):
+    """Raise PlanningError unless the ticket of the latest run is valid."""
+    if not is_ticket_valid(store, history):
         raise PlanningError(
-            f"the job's ticket {path} is absent. Either the job has ended since the backup from which its storage "
-            "directory was restored, or someone has moved or removed the ticket. To write the output, resume the job."
+            f"the job's ticket {_get_ticket_path(store, history)} is absent or a copy. Either the job has ended since "
+            "the backup from which its storage directory was restored, or someone has moved, removed or restored the "
+            "ticket. To write the output, resume the job."
         )
 
 
+def has_retry_permit(store: JobStore, history: JobHistory) -> bool:
+    """Return False if the job directory is a copy, so that the failed job may have been cancelled since."""
+    if not (ticket_path := _get_ticket_path(store, history)):
+        return True
+    with open_mount(store.storage, _get_retry_permit_path(store, ticket_path)) as location:
+        return is_permit_valid(*location)
+
+
+@translate_storage_errors()
 def revoke_tickets(store: JobStore, history: JobHistory) -> None:
-    """Remove the ticket of each run that has ended. Raises StorageUnavailableError."""
+    """Remove the ticket of each run that has ended. Raises TicketRemovalError and StorageUnavailableError."""
     paths = [decision.ticket_path for decision in history.decisions if isinstance(decision, Resumption)]
     with suppress(CorruptRecordError):
         paths.insert(0, (store.cached_spec or store.read_spec()).ticket_path)
-    for path in paths[:-1] if history.state in ("running", "publishing") else paths:
-        remove_ticket(store.storage, path)
+    ended_paths = paths[:-1] if history.state in ("running", "publishing") else paths
+    errors = {path: _revoke_ticket(store, path, history.state == "cancelled") for path in ended_paths if path}
+    for path, error in errors.items():
+        if error:
+            raise TicketRemovalError(
+                f"its ticket {path} cannot be removed: {error.strerror if isinstance(error, OSError) else error}"
+            )
+
+
+def _revoke_ticket(store: JobStore, ticket_path: str, is_cancelled: bool) -> PermanentError | None:
+    storage = store.storage
+    if is_cancelled and (error := _remove_directory_permit(storage, _get_retry_permit_path(store, ticket_path))):
+        return error
+    record_path = f"{store.record_directory}/{layout.REVOKED_PREFIX}{_hash_path(ticket_path)}"
+    if (is_revoked := is_present(storage, record_path)) and is_object_url(ticket_path):
+        return None
+    error = remove_ticket(storage, ticket_path)
+    if not (error or is_revoked):
+        with suppress(OSError):  # Other clients then check the ticket itself.
+            storage.create_empty_file(record_path)
+    return None if is_revoked else error
 
 
 @translate_storage_errors()
@@ -128,21 +184,62 @@ def remove_abandoned_ticket(storage: Storage, private_directory: str) -> None:
 
 
 @translate_storage_errors()
-def remove_ticket(storage: Storage, ticket_path: str) -> None:
-    """Leaves what this process has no permission to remove. The submitter and the drivers all call it."""
+def remove_ticket(storage: Storage, ticket_path: str) -> PermanentError | None:
+    """Return the error that keeps this process from removing the ticket. Its parent may stay without one."""
 
-    def remove_directories() -> None:
-        try:
-            with suppress(FileNotFoundError):
-                root.remove_directory(path)
-            root.sync_directory(parent_path := posixpath.dirname(path))
+    def remove_parent() -> None:
+        with suppress(FileNotFoundError):
+            for name in list_if_present(root, parent_path := posixpath.dirname(path)):
+                if name.startswith(f"{layout.TICKET_NAME}-"):
+                    with suppress(FileNotFoundError):
+                        root.remove_file(f"{parent_path}/{name}")
             root.remove_directory(parent_path)
-        except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.EROFS):
-                raise
 
+    if not ticket_path:
+        return None
     if is_object_url(ticket_path):
-        catch_permanent_error(lambda: select_tree(storage, ticket_path).remove_file(ticket_path))
-    elif ticket_path:
-        with open_mount(storage, ticket_path) as (root, path):
-            catch_permanent_error(remove_directories)
+        return catch_permanent_error(lambda: select_tree(storage, ticket_path).remove_file(ticket_path))
+    if error := _remove_directory_permit(storage, ticket_path):
+        return error
+    with open_mount(storage, ticket_path) as (root, path):
+        _catch_refusal(remove_parent)
+    return None
+
+
+def _remove_directory_permit(storage: Storage, permit_path: str) -> PermanentError | None:
+    def remove_if_present() -> None:
+        with suppress(FileNotFoundError):
+            root.revalidate(path)
+            try:
+                return remove_permit(root, path)
+            except OSError as error:
+                if error.errno not in (errno.EROFS, errno.EACCES) or is_present(root, path):
+                    raise
+        ancestor = next(item for item in map(str, PurePath(path).parents) if is_present(root, item))
+        if root.get_info(ancestor).device != root.get_info(layout.JOBS_DIRECTORY).device:  # As in a container.
+            raise OSError(errno.EXDEV, "this process sees another file system at that path")
+
+    with open_mount(storage, permit_path) as (root, path):
+        return _catch_refusal(remove_if_present)
+
+
+def _catch_refusal(operation: Callable[[], None]) -> PermanentError | None:
+    """Like catch_permanent_error, for a client whose mount may be read-only."""
+    try:
+        return catch_permanent_error(operation)
+    except OSError as error:
+        if error.errno != errno.EROFS:
+            raise
+        return error
+
+
+def _get_ticket_path(store: JobStore, history: JobHistory) -> str:
+    return history.get_run_options(store.cached_spec or store.read_spec()).ticket_path
+
+
+def _get_retry_permit_path(store: JobStore, ticket_path: str) -> str:
+    return f"{store.job_directory}/{layout.RETRY_PERMIT_PREFIX}{_hash_path(ticket_path)}"
+
+
+def _hash_path(ticket_path: str) -> str:
+    return xxhash.xxh3_64_hexdigest(os.fsencode(ticket_path))

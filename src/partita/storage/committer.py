@@ -31,6 +31,7 @@ from partita.model.task import OutputFile
 from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.commit_tickets import (
+    TicketRemovalError,
     create_ticket,
     generate_private_directory,
     generate_ticket_path,
@@ -193,7 +194,7 @@ def publish_output(store: JobStore, spec: JobSpec, history: JobHistory) -> JobHi
     history = store.read_history(history)
     while history.state == "publishing":
         history = _carry_out_intent(store, add_preconditions(store, history.apply_run_settings(spec)), history)
-        with suppress(StorageUnavailableError):  # The job's cleanup repeats it.
+        with suppress(StorageUnavailableError, TicketRemovalError):  # The job's cleanup and its clients repeat it.
             revoke_tickets(store, history)
     return history
 
@@ -222,7 +223,7 @@ def fail_job(store: JobStore, history: JobHistory, failure: Failure) -> JobHisto
     with suppress(CorruptRecordError):
         decision = _correct_failure(store, store.read_spec(), failure)
     history = store.commit_decision(history, decision)
-    with suppress(StorageUnavailableError):
+    with suppress(StorageUnavailableError, TicketRemovalError):
         revoke_tickets(store, history)
     return history if decision is failure else publish_output(store, store.read_spec(), history)
 
@@ -239,7 +240,7 @@ def commit_resumption(store: JobStore, resumption: Resumption) -> JobHistory:
             storage.write_file(
                 f"{private_directory}/{SPEC_NAME}", encode_record(replace(spec, ticket_path=ticket_path))
             )
-        create_ticket(storage, ticket_path)
+        create_ticket(store, ticket_path)
         history = store.commit_latest_decision(resumption)
     if resumption not in history.decisions:
         remove_ticket(storage, ticket_path)

@@ -1,5 +1,6 @@
 """Gives the writers of a storage directory, and nobody else, access to the entries that are created in it."""
 
+import errno
 import os
 import stat
 from contextlib import suppress
@@ -10,6 +11,7 @@ from partita.files.posix.acl import AclEntry
 from partita.storage import layout
 
 _READ_WRITE = os.R_OK | os.W_OK
+_ALL_PERMISSIONS = _READ_WRITE | os.X_OK
 
 
 class StorageWriters(NamedTuple):
@@ -35,6 +37,36 @@ class StorageWriters(NamedTuple):
         named_entries = tuple(entry for entry in writers if entry.tag in (acl.ACL_USER, acl.ACL_GROUP))
         shared_group_id = status.st_gid if is_shared else None
         return cls(owner, shared_group_id, named_entries, is_root_in_owners_cluster and not is_shared)
+
+    @property
+    def has_other_users(self) -> bool:
+        """Whether the owner or an ACL entry may stand for a writer that neither this user nor the group covers."""
+        return bool(self.named_entries) or self.owner[0] not in (0, os.geteuid())
+
+    def share_new_directory(self, descriptor: int) -> None:
+        """Outside the storage directory, it inherits no ACL. One that has entries is not the directory just created."""
+        status = os.fstat(descriptor)
+        if status.st_uid != os.geteuid() or os.listdir(descriptor):
+            return
+        group_permissions = _ALL_PERMISSIONS if status.st_gid == self.shared_group_id else status.st_mode >> 3 & 0o5
+        entries = {
+            AclEntry(acl.ACL_OWNER, _ALL_PERMISSIONS),
+            AclEntry(acl.ACL_USER, _ALL_PERMISSIONS, self.owner[0]),
+            AclEntry(acl.ACL_OWNING_GROUP, group_permissions),
+            AclEntry(acl.ACL_MASK, _ALL_PERMISSIONS),
+            AclEntry(acl.ACL_OTHER, status.st_mode & 0o5),
+            *(entry._replace(permissions=_ALL_PERMISSIONS) for entry in self.named_entries),
+        }
+        if self.shared_group_id is not None:
+            entries.add(AclEntry(acl.ACL_GROUP, _ALL_PERMISSIONS, self.shared_group_id))
+        try:
+            if self.needs_owner_change:
+                os.fchown(descriptor, *self.owner)
+            else:
+                acl.write_acl(descriptor, entries)
+        except OSError as error:  # Another writer then gets an error when it removes an entry.
+            if error.errno not in (errno.ENOTSUP, errno.EPERM, errno.EINVAL):
+                raise
 
     def change_owner(self, descriptor: int, parent_descriptor: int, name: str) -> None:
         """Changes only an entry of the owner's own directory, because a symbolic link can lead root anywhere."""

@@ -7,9 +7,10 @@ import msgspec
 
 from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, StorageUnavailableError
 from partita.model.job import Expiration
+from partita.model.paths import is_object_url
 from partita.storage import job_index, layout
 from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
-from partita.storage.commit_tickets import remove_abandoned_ticket, revoke_tickets
+from partita.storage.commit_tickets import TicketRemovalError, remove_abandoned_ticket, revoke_tickets
 from partita.storage.committer import find_earlier_commit, record_earlier_commit
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_index import IndexEntry
@@ -151,7 +152,15 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
             report.expired_job_ids.append(store.job_id)
     elif history.state == "failed":
         report.resumable_job_ids.append(store.job_id)
-    revoke_tickets(store, history)
+    try:
+        revoke_tickets(store, history)
+    except TicketRemovalError as error:
+        report.problems.append(f"job {store.job_id} has ended, but {error}")
+    except StorageUnavailableError as error:  # An outage of S3 must not keep the other jobs' files.
+        if not is_object_url(store.read_spec().output_path):
+            raise
+        report.problems.append(f"job {store.job_id} was skipped: {error}")
+        return
     report.removed_file_count += clean_up_job(store, history)
     if history.is_final:
         report.removed_file_count += _remove_job_details(store) if is_past_retention else 0

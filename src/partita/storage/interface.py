@@ -22,6 +22,7 @@ class FileInfo(NamedTuple):
     link_count: int
     inode: int = 0
     device: int = 0
+    changed_at_ns: int = 0
 
 
 class FileTree(Protocol):
@@ -113,6 +114,12 @@ class Storage(FileTree, Protocol):
 
     def create_directory(self, path: str, umask: int = 0) -> None:
         """Create one directory if it is absent, without the mode bits in umask. Its parent must exist."""
+
+    def share_directory(self, path: str) -> None:
+        """Let the writers of the storage directory change a new, empty directory, which may lie outside it."""
+
+    def create_null_link(self, path: str) -> None:
+        """Create a symbolic link to the null device if path is absent. Readers' globs skip it."""
 
     def link(self, source: str, target: str) -> None:
         """Give a file a second name. Of several calls with one target, at most one takes effect."""

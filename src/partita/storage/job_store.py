@@ -261,7 +261,7 @@ class JobStore:
     @translate_storage_errors()
     def link_reserved_decision(self, decision: RunDecision) -> JobHistory:
         """Like commit_latest_decision, with the reserved record of the decision's type, which needs no write."""
-        history = self.read_history()
+        history = self.read_existing_history()
         while history.allows(decision):
             with self.open_record_directory() as directory:
                 with suppress(FileExistsError):
@@ -276,7 +276,7 @@ class JobStore:
     def commit_latest_decision(self, decision: RunDecision) -> JobHistory:
         """For cancel and resume: compete until the decision wins or the job's state no longer allows it."""
         self.read_spec()
-        history = self.read_history()
+        history = self.read_existing_history()
         while history.allows(decision):
             index = len(history.decisions)
             history = self.commit_decision(history, decision)

@@ -151,7 +151,8 @@ class PosixStorage:
     def get_info(self, path: str) -> FileInfo:
         status = self._call(os.lstat, path)
         is_directory = stat.S_ISDIR(status.st_mode)
-        return FileInfo(is_directory, status.st_size, status.st_mtime, status.st_nlink, status.st_ino, status.st_dev)
+        identity = (status.st_ino, status.st_dev, status.st_ctime_ns)
+        return FileInfo(is_directory, status.st_size, status.st_mtime, status.st_nlink, *identity)
 
     def list_directory(self, path: str) -> list[str]:
         with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
@@ -166,6 +167,15 @@ class PosixStorage:
         if self._root.shares_new_entries:
             with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
                 self._share_entry(path, descriptor, stat.S_IRWXG & ~umask | stat.S_ISGID)
+
+    def share_directory(self, path: str) -> None:
+        if self._root._writers.has_other_users:
+            with self._open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW) as descriptor:
+                self._root._writers.share_new_directory(descriptor)
+
+    def create_null_link(self, path: str) -> None:
+        with suppress(FileExistsError), self._locate(path) as (descriptor, relative_path):
+            os.symlink(os.devnull, relative_path, dir_fd=descriptor)
 
     def link(self, source: str, target: str) -> None:
         self._call_with_target(os.link, source, target, self)

@@ -26,7 +26,7 @@ from partita.model.job import (
 )
 from partita.storage import layout
 from partita.storage.commit_directory import link_glob_guards
-from partita.storage.commit_tickets import check_ticket
+from partita.storage.commit_tickets import check_ticket, is_ticket_valid
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -255,7 +255,7 @@ class DirectoryPublisher:
         return False
 
     def _restore_output(self) -> bool:
-        """Move the old output back after an abort. Return False if its path is taken."""
+        """Move the old output back after an abort. Return False if it stays in the backup."""
 
         def rename_backup() -> None:
             with self._open_output_parent() as parent:
@@ -264,6 +264,8 @@ class DirectoryPublisher:
 
         if not self._occupy_backup_path():
             return True
+        if self._has_ended_before_restore():
+            return False
         error = catch_permanent_error(rename_backup)
         if not self._occupy_backup_path():
             return True
@@ -272,6 +274,13 @@ class DirectoryPublisher:
         if isinstance(error, OSError) and error.errno not in (*OCCUPIED_ERRNOS, errno.ENOTDIR):
             raise error
         return False
+
+    def _has_ended_before_restore(self) -> bool:
+        """A marker exists from before the first rename until the outcome. Without one, the backup is a stale copy."""
+        if is_ticket_valid(self._store, self._history):
+            return False
+        name = layout.REPLACEMENT_MARKER_PREFIX + self._commit_id + layout.format_marker_suffix(self._output_name)
+        return not is_output_present(self._storage, posixpath.join(posixpath.dirname(self._spec.output_path), name))
 
     def _build_failure(self, reason: str) -> Failure:
         return Failure(f"cannot publish output {self._spec.output_path}: {reason}", time.time())
