@@ -215,9 +215,11 @@ def _remove_directory_permit(storage: Storage, permit_path: str) -> PermanentErr
             except OSError as error:
                 if error.errno not in (errno.EROFS, errno.EACCES) or is_present(root, path):
                     raise
-        ancestor = next(item for item in map(str, PurePath(path).parents) if is_present(root, item))
-        if root.get_info(ancestor).device != root.get_info(layout.JOBS_DIRECTORY).device:  # As in a container.
-            raise OSError(errno.EXDEV, "this process sees another file system at that path")
+        ancestor = posixpath.dirname(path)
+        while ancestor and not is_present(root, ancestor):
+            ancestor = posixpath.dirname(ancestor)
+        if ancestor and root.get_info(ancestor).device != root.get_info(layout.JOBS_DIRECTORY).device:
+            raise OSError(errno.EXDEV, "this process sees another file system at that path")  # As in a container.
 
     with open_mount(storage, permit_path) as (root, path):
         return _catch_refusal(remove_if_present)
