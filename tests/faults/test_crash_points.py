@@ -29,6 +29,8 @@ REPLACE_POINTS = select_points("replace")
 ABORT_POINTS = select_points("abort")
 SUBMIT_POINTS = select_points("submit")
 VERSION_POINTS = select_points("version")
+S3_POINTS = select_points("request")
+"""tests/object_store/cases/test_commit.py covers them."""
 
 
 def restart_driver_after_crash(cluster: Cluster, driver: Node) -> None:
@@ -45,7 +47,7 @@ def assert_job_commits(cluster: Cluster, store: JobStore, job: FaultJob) -> None
 
 def test_every_crash_point_is_covered() -> None:
     covered_points = DRIVER_POINTS + TASK_POINTS + SPLIT_POINTS + REPLACE_POINTS + ABORT_POINTS + SUBMIT_POINTS
-    assert sorted(covered_points + VERSION_POINTS) == sorted(CrashPoint)
+    assert sorted(covered_points + VERSION_POINTS + S3_POINTS) == sorted(CrashPoint)
 
 
 @pytest.mark.parametrize("point", DRIVER_POINTS)

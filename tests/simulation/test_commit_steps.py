@@ -57,6 +57,7 @@ def run_overwrites(seed: int, fault_name: str, step_index: int) -> Counter[str]:
         for _ in range(2):
             cluster.wait_until_finished()
             kernel.run_delayed_operations()
+            kernel.run_until(kernel.now + 0.1)  # inject_fault may not have added its job yet.
         cluster.check_garbage_collection()
         return world.counters + Counter(step=len(steps))
 

@@ -197,11 +197,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         if action == "deny_deletion":  # DeleteObjects reports the error of each key with status 200.
             error = re.findall(rb"<Key>.*?</Key>", body)[0] + b"<Code>AccessDenied</Code><Message>Denied</Message>"
             return 200, {}, b"<DeleteResult><Error>%b</Error></DeleteResult>" % error
-        if action == "ignore_condition":
-            import obstore
-
-            key = self.path.removeprefix(f"/{BUCKET}/")
-            return 200, {"etag": obstore.put(connect_to_server(), key, body)["e_tag"]}, b""
+        if action == "ignore_condition":  # For the completion of an upload.
+            return 200, {}, b"<CompleteMultipartUploadResult><ETag>0</ETag></CompleteMultipartUploadResult>"
         self._upstream.request(self.command, self.path, body or None, dict(self.headers))
         response = self._upstream.getresponse()
         return response.status, {name.lower(): value for name, value in response.getheaders()}, response.read()

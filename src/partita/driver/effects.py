@@ -27,7 +27,7 @@ from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, 
 from partita.sources.defects import check_bad_file_unchanged, is_defect_current
 from partita.storage.cleanup import clean_up_job, empty_trash, list_discarded_paths, remove_intermediate_files
 from partita.storage.commit_directory import create_staging_directory
-from partita.storage.commit_tickets import TicketRemovalError, revoke_tickets
+from partita.storage.commit_tickets import TicketRemovalError, check_ticket, revoke_tickets
 from partita.storage.committer import fail_job, link_output_files, publish_output, stage_output, write_table_checkpoint
 from partita.storage.delta.log import DATA_DIRECTORY
 from partita.storage.interface import Storage
@@ -77,6 +77,7 @@ def _run_command(store: JobStore, command: commands.StorageCommand, clock_step_s
             target_path = f"{spec.output_path}/{DATA_DIRECTORY}/version" if spec.settings.table else spec.output_path
             check_parent_writable(store.storage, target_path, "the driver")
             plan, listings = store.read_plan(), store.read_listings()
+            check_ticket(store, store.read_existing_history())  # The attempts of a restored job would write rows.
             _finish_input_cleanup(store.storage, listings)
             saved_work = _load_saved_work(store, plan)
             skipped_files = _find_skipped_files(store, plan, saved_work)

@@ -5,7 +5,7 @@ that has ended. The end of a run removes the ticket, which needs no free space. 
 which the writers of the storage directory share, so that they can remove it from any directory.
 
 A failed job has no ticket, and may be cancelled after the backup too. A repeated command therefore resumes it only
-while its *retry permit* is valid, which lies in the job directory until the cancellation.
+while its *retry permit* is valid, which lies in the job directory until the job is cancelled or committed.
 """
 
 import errno
@@ -25,7 +25,7 @@ from partita.model.errors import (
     PlanningError,
     StorageUnavailableError,
 )
-from partita.model.job import JobHistory, JobSpec, Resumption
+from partita.model.job import JobHistory, JobSpec, Resumption, RunState
 from partita.model.paths import is_object_url
 from partita.storage import layout
 from partita.storage.commit_directory import read_commit_directory
@@ -87,8 +87,12 @@ def create_ticket(store: JobStore, ticket_path: str) -> None:
     if not ticket_path:
         return
     storage = store.storage
-    with open_mount(storage, _get_retry_permit_path(store, ticket_path)) as location, suppress(FileNotFoundError):
-        create_permit(*location)  # The job directory may be lost, or the job cancelled meanwhile.
+    with open_mount(storage, _get_retry_permit_path(store, ticket_path)) as (root, path):
+        try:
+            create_permit(root, path)
+        except FileNotFoundError:
+            if is_present(root, store.job_directory):  # Otherwise it was lost, or the job has ended meanwhile.
+                raise
     if is_object_url(ticket_path):
         select_tree(storage, ticket_path).create_empty_file(ticket_path)
     else:
@@ -133,7 +137,7 @@ def check_ticket(store: JobStore, history: JobHistory) -> None:
 
 
 def has_retry_permit(store: JobStore, history: JobHistory) -> bool:
-    """Return False if the job directory is a copy, so that the failed job may have been cancelled since."""
+    """Return False if the job directory is a copy, so that the job may have ended since."""
     if not (ticket_path := _get_ticket_path(store, history)):
         return True
     with open_mount(store.storage, _get_retry_permit_path(store, ticket_path)) as location:
@@ -147,7 +151,7 @@ def revoke_tickets(store: JobStore, history: JobHistory) -> None:
     with suppress(CorruptRecordError):
         paths.insert(0, (store.cached_spec or store.read_spec()).ticket_path)
     ended_paths = paths[:-1] if history.state in ("running", "publishing") else paths
-    errors = {path: _revoke_ticket(store, path, history.state == "cancelled") for path in ended_paths if path}
+    errors = {path: _revoke_ticket(store, path, history.state) for path in ended_paths if path}
     for path, error in errors.items():
         if error:
             raise TicketRemovalError(
@@ -155,12 +159,14 @@ def revoke_tickets(store: JobStore, history: JobHistory) -> None:
             )
 
 
-def _revoke_ticket(store: JobStore, ticket_path: str, is_cancelled: bool) -> PermanentError | None:
+def _revoke_ticket(store: JobStore, ticket_path: str, state: RunState) -> PermanentError | None:
     storage = store.storage
-    if is_cancelled and (error := _remove_directory_permit(storage, _get_retry_permit_path(store, ticket_path))):
-        return error
     record_path = f"{store.record_directory}/{layout.REVOKED_PREFIX}{_hash_path(ticket_path)}"
-    if (is_revoked := is_present(storage, record_path)) and is_object_url(ticket_path):
+    is_revoked = is_present(storage, record_path)
+    ends_retries = state == "cancelled" or (state == "committed" and not is_revoked)
+    if ends_retries and (error := _remove_directory_permit(storage, _get_retry_permit_path(store, ticket_path))):
+        return error
+    if is_revoked and is_object_url(ticket_path):
         return None
     error = remove_ticket(storage, ticket_path)
     if not (error or is_revoked):

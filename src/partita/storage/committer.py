@@ -263,7 +263,8 @@ def record_earlier_commit(store: JobStore, spec: JobSpec, intent: CommitIntent) 
 def write_table_checkpoint(store: JobStore, history: JobHistory) -> None:
     """Call after the job's outcome is recorded, so that no client of a shared cluster waits for it."""
     if history.state == "committed" and (table := history.intents[-1].table):
-        spec = store.read_spec()
+        if is_object_url((spec := store.read_spec()).output_path):  # Its publisher has written the checkpoint.
+            return
         is_full_refresh = bool(spec.settings.table and spec.settings.table.full_refresh)
         write_checkpoint_if_due(store.storage, spec.output_path, table.change.version, table.umask, is_full_refresh)
 
@@ -276,15 +277,23 @@ def _correct_failure(store: JobStore, spec: JobSpec, decision: RunDecision) -> R
 def find_recorded_write(store: JobStore, spec: JobSpec) -> AppliedWrite | None:
     """Return the output's record of the job's id and request. An unreadable output must not block a failure."""
     with suppress(PlanningError, StorageUnavailableError, UsageError):
-        if spec.request_digest:
-            write = get_committer(spec.settings).find_write(store.storage, spec.output_path, spec.job_id)
-            return write if write and write.identity.request_digest == spec.request_digest else None
+        return _read_recorded_write(store, spec)
     return None
 
 
-def find_earlier_commit(store: JobStore, spec: JobSpec) -> CommitIntent | None:
-    """Return an intent without a staging directory, which needs no publication, if the output records the job."""
-    write = find_recorded_write(store, spec)
+def _read_recorded_write(store: JobStore, spec: JobSpec) -> AppliedWrite | None:
+    if not spec.request_digest:
+        return None
+    write = get_committer(spec.settings).find_write(store.storage, spec.output_path, spec.job_id)
+    return write if write and write.identity.request_digest == spec.request_digest else None
+
+
+def find_earlier_commit(store: JobStore, spec: JobSpec, *, requires_output: bool = False) -> CommitIntent | None:
+    """Return an intent without a staging directory, which needs no publication, if the output records the job.
+
+    With requires_output, an unreadable output raises PartitaError.
+    """
+    write = (_read_recorded_write if requires_output else find_recorded_write)(store, spec)
     if write is None or not write.identity.has_same_input(spec.write_identity):
         return None
     if (manifest := write.manifest) is None:

@@ -9,6 +9,7 @@ from deltalake import DeltaTable, write_deltalake
 
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
+from partita.storage.crash_points import CrashPoint
 from partita.storage.job_store import JobStore
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import finish_command, run_command, start_command, write_pages
@@ -23,7 +24,9 @@ from tests.support.object_store import (
     upload_directory,
 )
 
-ENTRY_PUT = r"PUT .*/_delta_log/\d+\.json"
+WRITE_PATTERN = r"PUT .*/{0} |POST .*/{0}\?uploadId"
+"""Matches the request that makes an object appear: a plain PUT, or the completion of an upload."""
+ENTRY_WRITE = WRITE_PATTERN.format(r"_delta_log/\d+\.json")
 DATA_PUT = r"PUT .*/part-.*\.data"
 
 
@@ -61,7 +64,9 @@ def assert_committed_once(cluster, job, query, url):
 
 @pytest.mark.parametrize(("action", "count"), [("lose_reply", 1), (409, 3), (503, 15)])
 def test_entry_put_is_repeated_until_the_log_decides(cluster, query, url, proxy, action, count):
-    faults = [proxy.add_fault(pattern, action, count) for pattern in (ENTRY_PUT, "PUT .*/_manifest.json")]
+    faults = [
+        proxy.add_fault(pattern, action, count) for pattern in (ENTRY_WRITE, WRITE_PATTERN.format("_manifest.json"))
+    ]
     cluster.start_driver()
     cluster.start_worker()
     assert_committed_once(cluster, submit_append(cluster, query, url), query, url)
@@ -70,7 +75,7 @@ def test_entry_put_is_repeated_until_the_log_decides(cluster, query, url, proxy,
 
 @pytest.mark.parametrize(
     "crash_point",
-    ["staging_after_manifest", "decision_after_link", "version_before_link", "version_after_link"],
+    [point for point in CrashPoint if point.startswith(("staging_after", "decision_after", "version", "request"))],
 )
 def test_next_driver_finishes_the_commit(cluster, query, url, crash_point):
     driver = cluster.start_driver(crash_point=crash_point)
@@ -111,7 +116,7 @@ def test_removed_upload_is_written_again(cluster, query, url):
 
 def pause_entry_put(cluster, query, url, proxy):
     """Returns the job and the fault, after the driver that sent the request was killed."""
-    fault = proxy.add_fault(ENTRY_PUT, "pause")
+    fault = proxy.add_fault(ENTRY_WRITE, "pause")
     driver = cluster.start_driver()
     cluster.start_worker()
     job = submit_append(cluster, query, url)
@@ -146,7 +151,7 @@ def test_paused_put_does_not_replace_another_writer(cluster, query, url, proxy):
 
 def test_denied_driver_reports_no_failure_while_a_put_may_arrive(cluster, query, url, proxy):
     job, fault = pause_entry_put(cluster, query, url, proxy)
-    denial = proxy.add_fault("PUT", 403, float("inf"))
+    denial = proxy.add_fault("PUT|POST|DELETE", 403, float("inf"))
     cluster.start_driver()
     wait_until(lambda: denial.match_count >= 3, "the driver repeats its requests")
     assert job.read_history().state == "publishing"
@@ -205,7 +210,7 @@ def test_main_job_and_its_refresh_survive_faults(cluster, url, proxy, tmp_path):
         upload_directory(data, f"{url}/data")
         for period, action in ((13, 503), (17, "truncate"), (19, "lose_reply")):
             proxy.add_fault("", action, 1000, period)
-        proxy.add_fault(ENTRY_PUT, 409)
+        proxy.add_fault(ENTRY_WRITE, 409)
         upload = proxy.add_fault(r"PUT .*\.data", "pause")
         variables = ("--var", f"data={url}/data", "--var", f"output={url}/table", "--job-id", operation)
         options = ("--storage", cluster.storage.directory, "--output-format=delta", "--overwrite", "--task-size=4MB")

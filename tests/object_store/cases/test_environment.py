@@ -26,13 +26,18 @@ def run_job(tmp_path, url):
 
 @pytest.mark.parametrize(
     "environment",
-    [{"AWS_ENDPOINT": CLOSED_ENDPOINT}, {"AWS_ENDPOINT_URL_S3": ""}, {"AWS_CONDITIONAL_PUT": "disabled"}],
+    [
+        {"AWS_ENDPOINT": CLOSED_ENDPOINT},
+        {"AWS_ENDPOINT_URL_S3": ""},
+        {"AWS_CONDITIONAL_PUT": "disabled"},
+        {"AWS_PROFILE": "absent"},
+    ],
     ids=lambda environment: next(iter(environment)),
 )
 def test_table_is_committed_conditionally_to_the_checked_server(run_job, tmp_path, url, proxy, environment):
     run_job(environment)
-    (entry_put,) = (item for item in proxy.requests if item.method == "PUT" and item.path.endswith("0000.json"))
-    assert entry_put.headers["if-none-match"] == "*"
+    completions = [item for item in proxy.requests if item.method == "POST" and "0000.json?uploadId" in item.path]
+    assert {item.headers["if-none-match"] for item in completions} == {"*"}
     assert assert_table_equals(f"{url}/table", f"FROM '{tmp_path}/pages.parquet'")
 
 

@@ -6,9 +6,8 @@ from deltalake import DeltaTable
 from partita.model.job import UnknownOutcome
 from partita.storage.delta.object_publish import ObjectTablePublisher
 from tests.object_store.cases.test_commit import (
-    ENTRY_PUT,
+    ENTRY_WRITE,
     append_other_rows,
-    pause_entry_put,
     release_request,
     submit_append,
 )
@@ -16,7 +15,6 @@ from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command, write_pages
 from tests.support.configured_driver import build_python_command
 from tests.support.delta import assert_table_equals
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.object_store import STORAGE_OPTIONS, delete_object, list_objects
 
 DISABLE_DISCOVERY = "from partita.driver import coordinator; coordinator._DISCOVERY_SECONDS = 3600"
@@ -30,7 +28,7 @@ def query(tmp_path):
 
 def pause_append(cluster, query, url, proxy):
     """Returns the job and the fault. A poll of the job's history would send the entry again, past the paused PUT."""
-    fault = proxy.add_fault(ENTRY_PUT, "pause")
+    fault = proxy.add_fault(ENTRY_WRITE, "pause")
     *prefix, program = build_python_command(history_poll_seconds=3600)
     cluster.python_command = [*prefix, DISABLE_DISCOVERY + program]
     cluster.start_driver()
@@ -103,26 +101,13 @@ def test_retraction_keeps_the_version_of_a_later_writer(query, url, proxy, tmp_p
     with Cluster(tmp_path) as cluster:
         job, fault = pause_append(cluster, query, url, proxy)
         queries = replace_table(query, url, 1)
-        retraction = proxy.add_fault(ENTRY_PUT, "pause")
+        retraction = proxy.add_fault(ENTRY_WRITE, "pause")
         release_request(fault)
         wait_until(retraction.reached.is_set, "the driver retracts the entry")
         queries.append(append_other_rows(query, url))
         release_request(retraction)
         assert isinstance(cluster.wait_for_job(job).decisions[-1], UnknownOutcome)
     assert_table_equals(url, " UNION ALL ".join(queries))
-
-
-@mark_known_issue("a PUT can neither depend on another object nor be withdrawn")
-def test_entry_that_outlives_its_job_spares_a_replaced_table(query, url, proxy, tmp_path):
-    append_other_rows(query, url)
-    with Cluster(tmp_path) as cluster:
-        job, fault = pause_entry_put(cluster, query, url, proxy)
-        replace_table(query, url, 1)
-        cluster.start_driver()
-        assert isinstance(cluster.wait_for_job(job).decisions[-1], UnknownOutcome)
-    release_request(fault)
-    with expect_known_issue():
-        assert DeltaTable(url, storage_options=STORAGE_OPTIONS).version() == 0
 
 
 def test_former_driver_retracts_no_confirmed_commit(query, url, proxy, tmp_path):

@@ -178,22 +178,13 @@ def list_descendants(directory_url: str, previous_name: str = "") -> dict[str, O
         return {item["path"][len(prefix) :]: _convert_info(item) for item in next(pages, ())}
 
 
-def write_object(url: str, content: bytes | Iterator[bytes], *, is_exclusive: bool = False) -> None:
-    """The object appears whole or not at all. After an error it may exist, or appear at any later time.
-
-    is_exclusive needs bytes. FileExistsError may then be due to this call's own request, or to one that is running.
-    """
+def write_object(url: str, content: bytes | Iterator[bytes]) -> None:
+    """The object appears whole or not at all. After an error it may exist, or appear at any later time."""
     with _send_request(url) as (client, key):
         if isinstance(content, bytes):
-            client.put(key, content, mode="create" if is_exclusive else "overwrite", use_multipart=False)
+            client.put(key, content, use_multipart=False)
         else:
             client.put(key, _count_parts(content), chunk_size=PART_BYTES, max_concurrency=_CONCURRENT_PART_COUNT)
-
-
-def replace_object(url: str, version: ObjectVersion, content: bytes) -> None:
-    """Does nothing if the object no longer has version."""
-    with suppress(VersionMismatchError, FileNotFoundError), _send_request(url) as (client, key):
-        client.put(key, content, mode={"e_tag": f'"{version.token}"'}, use_multipart=False)
 
 
 def _count_parts(parts: Iterator[bytes]) -> Iterator[bytes]:
@@ -209,24 +200,31 @@ def delete_object(url: str) -> None:
         client.delete(key)
 
 
-@contextmanager
-def _send_request(url: str) -> Iterator[tuple["S3Store", str]]:
-    """Yields the client and the key."""
+def split_url(url: str) -> tuple[str, str]:
+    """Returns the bucket and the key."""
     bucket, _, key = url.removeprefix(S3_PREFIX).partition("/")
     if not re.fullmatch(r"[\w.-]+", bucket, re.ASCII):
         raise PlanningError("an s3:// URL must start with the name of one bucket, without wildcards or credentials")
+    return bucket, key.rstrip("/")
+
+
+@contextmanager
+def _send_request(url: str) -> Iterator[tuple["S3Store", str]]:
+    """Yields the client and the key."""
+    bucket, key = split_url(url)
     client = _create_client(bucket, os.getpid())
     from obstore.exceptions import BaseError
 
     request_totals.add_requests()
     try:
-        yield client, key.rstrip("/")
+        yield client, key
     except (BaseError, OSError, ValueError) as error:
-        raise _translate_error(url, error) from None
+        raise translate_error(url, error) from None
 
 
-def _translate_error(url: str, error: Exception) -> Exception:
-    from obstore.exceptions import AlreadyExistsError, PreconditionError
+def translate_error(url: str, error: Exception) -> Exception:
+    """error is one of obstore, or has a message in its format."""
+    from obstore.exceptions import PreconditionError
 
     if getattr(error, "errno", None):  # It is not obstore's.
         return error
@@ -239,9 +237,7 @@ def _translate_error(url: str, error: Exception) -> Exception:
         return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), url)
     if isinstance(error, PreconditionError):
         return VersionMismatchError(url, REPLACEMENT_TEXT)
-    if isinstance(error, AlreadyExistsError):
-        return FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
-    endpoint = get_endpoint() or "Amazon S3"  # _check_variables has refused one with credentials.
+    endpoint = get_endpoint() or "Amazon S3"  # check_variables has refused one with credentials.
     error_type = _TruncatedResponseError if "kind: Body" in message else OSError
     reason = f"{os.strerror(errno.EREMOTEIO)}: the object store is unavailable ({cause}) at {endpoint}"
     return error_type(errno.EREMOTEIO, reason, url)
@@ -255,9 +251,9 @@ def _create_client(bucket: str, process_id: int) -> "S3Store":
         raise PlanningError("s3:// paths need obstore on every node: run pip install 'partita[s3]'") from None
     if _client_process_ids - {process_id}:  # The threads of obstore are gone, so a request would hang.
         raise PlanningError("this process was forked after a request to S3, and can send none. Spawn it instead.")
-    _check_variables(endpoint := get_endpoint())
-    # These override the environment, of whose endpoint variables obstore would take an empty one or the last one.
-    config: Any = {"conditional_put": "etag"} | ({"aws_endpoint_url_s3": endpoint} if endpoint else {})
+    check_variables(endpoint := get_endpoint())
+    # This overrides the environment, of whose endpoint variables obstore would take an empty one or the last one.
+    config: Any = {"aws_endpoint_url_s3": endpoint} if endpoint else {}
     _client_process_ids.add(process_id)
     try:
         return S3Store(
@@ -271,7 +267,7 @@ def _create_client(bucket: str, process_id: int) -> "S3Store":
         raise PlanningError(f"the AWS_* variables are incomplete or invalid ({type(error).__name__})") from None
 
 
-def _check_variables(endpoint: str) -> None:
+def check_variables(endpoint: str) -> None:
     """obstore panics on a value that it cannot put into a URL or a header."""
     has_credentials = any(map(os.environ.get, _CREDENTIAL_VARIABLES))
     if not has_credentials and os.environ.get("AWS_EC2_METADATA_DISABLED", "").lower() == "true":

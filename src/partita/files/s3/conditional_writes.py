@@ -1,4 +1,4 @@
-"""Decides whether a server may hold a Delta log, whose safety rests on PUT with If-None-Match.
+"""Decides whether a server may hold a Delta log, whose safety rests on uploads with If-None-Match, and on their abort.
 
 A probe alone proves nothing: SeaweedFS passes it, but a paused request can replace the winner.
 """
@@ -9,7 +9,7 @@ import time
 from contextlib import suppress
 from urllib.parse import urlsplit
 
-from partita.files.s3 import client
+from partita.files.s3 import client, revocable_requests
 from partita.model.errors import PlanningError
 
 _AMAZON_HOST = re.compile(r"(.+\.)?s3([.-].+)?\.amazonaws\.com(\.cn)?")
@@ -22,9 +22,11 @@ def check_conditional_writes(probe_url: str) -> None:
     endpoint = client.get_endpoint()
     client.write_object(probe_url, b"first")
     try:
-        with suppress(FileExistsError):
-            client.write_object(probe_url, b"second", is_exclusive=True)
-        is_kept = client.read_latest(probe_url) == b"first"
+        upload = revocable_requests.start_upload(probe_url, b"second")
+        try:
+            is_kept = not revocable_requests.complete_upload(upload, None)
+        finally:
+            revocable_requests.abort_upload(upload)
     finally:
         with suppress(OSError):
             client.delete_object(probe_url)

@@ -1,13 +1,13 @@
 """Stages and publishes a table version in an object store, where the attempts have uploaded its files.
 
-No driver can revoke a PUT that another has sent. The drivers therefore first compete for a *verdict* record in the
-storage directory. It fails the commit, before any such PUT, or starts it. After a start, only the log decides.
+The drivers first compete for a *verdict* record in the storage directory. It fails the commit, before the entry is
+sent, or starts it. After a start, only the log decides. Each request that changes the log or the commit's metadata
+goes through a RequestLog, and all of those are closed before the outcome, so no such request outlives the job.
 """
 
-import errno
 import itertools
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -17,15 +17,22 @@ from partita.files.s3 import client
 from partita.files.s3.conditional_writes import check_conditional_writes
 from partita.model.assignment import StagingDirectory
 from partita.model.errors import PlanningError
-from partita.model.job import CommitIntent, JobSpec, Published
+from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, Published
+from partita.model.object_version import ObjectVersion
 from partita.model.plan import TableSink
 from partita.storage import layout
 from partita.storage.commit_tickets import check_ticket
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.delta import log
-from partita.storage.delta.commit_mark import has_commit_mark, mark_committed
+from partita.storage.delta.actions import decode_removed_files
+from partita.storage.delta.checkpoint import list_checkpoint_paths, write_checkpoint_if_due
+from partita.storage.delta.commit_mark import COMMIT_MARK_NAME, has_commit_mark
 from partita.storage.delta.entry import arrange_version
-from partita.storage.delta.previous_version import prepare_previous_version
+from partita.storage.delta.previous_version import (
+    check_removed_files,
+    prepare_previous_version,
+    write_refresh_checkpoint,
+)
 from partita.storage.delta.publish import (
     CONFLICT_REASON,
     VersionPublisher,
@@ -33,11 +40,14 @@ from partita.storage.delta.publish import (
     check_existing_table,
     generate_temporary_path,
 )
+from partita.storage.delta.request_log import RequestLog, UploadRecord, find_object_version, hash_content
 from partita.storage.interface import read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import find_output_manifest
 from partita.storage.publisher import Outcome, catch_permanent_error, describe_error
 from partita.storage.records import create_exclusively
+from partita.storage.reserve import ignore_full_storage
+from partita.storage.staged_directory import UNRECORDED_REASON
 from partita.storage.staged_files import LostOutputFilesError
 from partita.storage.staging import JobResult, build_intent
 from partita.storage.trees import ObjectTree
@@ -63,6 +73,7 @@ def check_object_output(spec: JobSpec) -> None:
         names = table.run_parallel(table.list_directory, [f"{parent}/{log.LOG_DIRECTORY}" for parent in parents])
         for parent in itertools.compress(parents, names):  # Another program's vacuum would delete the new files.
             raise PlanningError(f"output {spec.output_path} is inside the Delta table {parent}. Choose another path.")
+    _check_not_object(table.directory)
     try:
         check_existing_table(ObjectTree(spec.output_path.rpartition("/")[0]), spec)
         check_conditional_writes(table.resolve_path(generate_temporary_path(table)))
@@ -94,14 +105,48 @@ def stage_object_version(store: JobStore, epoch: int, result: JobResult) -> Comm
 
 
 class ObjectTablePublisher(VersionPublisher):
+    def __init__(self, store: JobStore, spec: JobSpec, history: JobHistory) -> None:
+        super().__init__(store, spec, history)
+        self._table = ObjectTree(spec.output_path)
+        self._is_full_refresh = bool(spec.settings.table and spec.settings.table.full_refresh)
+        self._entry_requests, self._metadata_requests, self._retractions = (
+            _open_request_log(store, history.intents[-1], phase) for phase in ("entry", "metadata", "retraction")
+        )
+
     def publish(self) -> Outcome:
-        table = ObjectTree(self._spec.output_path)
+        table, refusal = self._table, self._start_commit()
+        entry_uploads = self._entry_requests.close()
+        self._retract_checkpoint(entry_uploads, self._version - 1, self._intent.previous_entry_hash)
+        is_committed = None if refusal else self._metadata_requests.has_requests() or self._read_commit_status()
+        if is_committed:
+            self._write_metadata()
+        if metadata_uploads := self._metadata_requests.close():  # A driver has confirmed the commit.
+            self._retract_checkpoint(metadata_uploads, self._version, self._intent.entry_hash)
+            self._retract_mark()
+            is_committed = True
+        if not refusal and not metadata_uploads:
+            self._retract_entry()
+        self._retractions.close()
+        if is_committed:
+            return Published(time.time())
+        if is_committed is None and not refusal:
+            return self._build_unknown_outcome()
+        return build_version_failure(table.directory, self._version, refusal or CONFLICT_REASON)
+
+    def clean_up(self) -> None:
+        """Vacuum removes the files that the log does not name, because a late attempt can still add some."""
+
+    def _start_commit(self) -> str:
+        """Send the entry unless the log has the version. Return the reason if the verdict has failed the commit."""
         staged_files: dict[str, bytes] = {}
 
         def prepare_commit() -> None:
-            check_ticket(self._store, self._history)
-            check_conditional_writes(table.resolve_path(generate_temporary_path(table)))
-            staged_files.update(self._read_checked_files(table))
+            files = self._read_checked_files()
+            if self._version == 0:
+                _check_not_object(self._table.directory)
+            elif self._is_full_refresh and self._intent.change.operation not in ("append", "refresh"):
+                self._prepare_full_refresh(files[log.STAGED_ENTRY_NAME])
+            staged_files.update(files)
 
         verdict_path = f"{self._store.record_directory}/verdict-{self._staging_path.partition('.')[0]}"
         if (verdict := read_if_present(self._storage, verdict_path)) is None:
@@ -110,89 +155,150 @@ class ObjectTablePublisher(VersionPublisher):
                 self._storage, verdict_path, describe_error(error).encode() if error else _START_VERDICT
             )
         if verdict != _START_VERDICT:
-            return build_version_failure(table.directory, self._version, verdict.decode(errors="replace"))
-        is_sent = False
-        if staged_files or (is_committed := self._read_commit_status(table)) is None:
+            return verdict.decode(errors="replace") or UNRECORDED_REASON
+        if staged_files or self._has_own_entry(self._table) is None:
             with suppress(PlanningError):  # Usually another driver or job has just committed.
-                is_sent = self._send_entry(table, staged_files or self._read_checked_files(table, is_started=True))
-            is_committed = self._read_commit_status(table)
-        if is_committed is None:
-            if not self._retract_orphaned_entry(table) and is_sent:
-                # As after 409, the answer to a conflict with a request that has not ended.
-                raise OSError(errno.EAGAIN, "the log entry is absent after its PUT", table.directory)
-            return self._build_unknown_outcome()
-        if not is_committed:
-            return build_version_failure(table.directory, self._version, CONFLICT_REASON)
-        mark_committed(table, self._directory, 0)
-        return Published(time.time())
+                self._send_entry(staged_files or self._read_checked_files())
+        return ""
 
-    def clean_up(self) -> None:
-        """Vacuum removes the files that the log does not name, because a late attempt can still add some."""
-
-    def _read_checked_files(self, table: ObjectTree, *, is_started: bool = False) -> dict[str, bytes]:
+    def _read_checked_files(self) -> dict[str, bytes]:
         """Return the staged manifest and entry by name. Raises PlanningError unless the entry can extend the log."""
-        if is_started:  # This driver may have another endpoint.
-            check_conditional_writes(table.resolve_path(generate_temporary_path(table)))
+        table = self._table
         self._check_previous_version(table, "")
+        check_ticket(self._store, self._history)
+        check_conditional_writes(table.resolve_path(generate_temporary_path(table)))
         with self._storage.open_directory(self._store.job_directory) as job_directory:
             names = (layout.OUTPUT_MANIFEST_NAME, log.STAGED_ENTRY_NAME)
             files = {name: read_if_present(job_directory, f"{self._staging_path}/{name}") or b"" for name in names}
             manifest = find_output_manifest(job_directory, self._staging_path)
         if manifest is None or log.compute_entry_hash(files[log.STAGED_ENTRY_NAME]) != self._intent.entry_hash:
             raise PlanningError("its staged files were damaged or removed in the storage directory. Resume the job.")
-        sizes = {file.path: file.size_bytes for file in manifest.files}
-        for name in _find_lost_names(table.resolve_path(self._directory), sizes):
+        for name in self._find_lost_files(manifest):
             raise PlanningError(f"its uploaded file {name} was removed or replaced. Resume the job.")
         return files
 
-    def _send_entry(self, table: ObjectTree, staged_files: Mapping[str, bytes]) -> bool:
-        """Return False if another intent of this submission has started, as in a copy of the storage directory."""
-        manifest_url = table.resolve_path(f"{self._directory}/{layout.OUTPUT_MANIFEST_NAME}")
+    def _find_lost_files(self, manifest: OutputManifest) -> list[str]:
+        sizes = {file.path: file.size_bytes for file in manifest.files}
+        return _find_lost_names(self._table.resolve_path(self._directory), sizes)
+
+    def _prepare_full_refresh(self, entry: bytes) -> None:
+        table, path, version = self._table, self._spec.output_path, self._version - 1
+        write_refresh_checkpoint(self._storage, table, path, version, self._intent.umask, self._entry_requests)
+        removed_files = ((file.path, file.deletion_vector) for file in decode_removed_files(self._entry_path, entry))
+        check_removed_files(table, path, version, removed_files)
+
+    def _send_entry(self, staged_files: Mapping[str, bytes]) -> None:
+        table = self._table
         guard_urls = [table.resolve_path(path) for path in (log.GUARD_NAME, log.GLOB_GUARD_PATH)]
         table.run_parallel(lambda url: client.write_object(url, log.GUARD_CONTENT), guard_urls)
-        try:
-            client.write_object(manifest_url, staged_files[layout.OUTPUT_MANIFEST_NAME], is_exclusive=True)
-        except FileExistsError:
-            if client.read_latest(manifest_url) != staged_files[layout.OUTPUT_MANIFEST_NAME]:
-                return False
-        reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
-        with suppress(FileExistsError):
+        if self._write_manifest(staged_files[layout.OUTPUT_MANIFEST_NAME]):
+            reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
             entry = staged_files[log.STAGED_ENTRY_NAME]
-            client.write_object(table.resolve_path(self._entry_path), entry, is_exclusive=True)
-        reach_crash_point(CrashPoint.VERSION_AFTER_LINK)
-        return True
+            self._entry_requests.write_object(table.resolve_path(self._entry_path), entry, None)
+            reach_crash_point(CrashPoint.VERSION_AFTER_LINK)
 
-    def _read_commit_status(self, table: ObjectTree) -> bool | None:
+    def _write_manifest(self, manifest: bytes) -> bool:
+        """Return False if another intent of this submission has started, as in a copy of the storage directory.
+
+        An earlier intent of this history has no request left, and the log lacks the version, so its manifest is unused.
+        """
+        url = self._table.resolve_path(f"{self._directory}/{layout.OUTPUT_MANIFEST_NAME}")
+        earlier_logs = (_open_request_log(self._store, intent, "entry") for intent in self._history.intents[:-1])
+        earlier_uploads = [upload for requests in earlier_logs for upload in requests.close()]
+        if self._entry_requests.write_object(url, manifest, _find_own_version(url, earlier_uploads)):
+            return True
+        return read_if_present(self._table, url) == manifest
+
+    def _read_commit_status(self) -> bool | None:
         """Return whether the version is this commit, or None if the log does not show the version."""
-        has_entry = self._has_own_entry(table)
-        # The PUT may have arrived after the table was removed, with the uploaded files.
-        is_orphaned = has_entry and self._version and not self._has_previous_entry(table, "")
-        if (is_checkpointed := self._read_checkpointed_status(table)) is None:
-            return None if is_orphaned else has_entry
-        if has_entry and not is_checkpointed:  # A late PUT took a name that log cleanup had freed.
-            table.remove_file(self._entry_path)
-        return is_checkpointed
+        has_entry = self._has_own_entry(self._table)
+        is_orphaned = has_entry and self._is_entry_orphaned()
+        if (is_checkpointed := self._read_checkpointed_status(self._table)) is not None:
+            return is_checkpointed
+        return None if is_orphaned else has_entry
 
-    def _retract_orphaned_entry(self, table: ObjectTree) -> bool:
-        """Undo a PUT that arrived after the table was removed or replaced. Return False if there is no such entry."""
-        url = table.resolve_path(self._entry_path)
-        try:
-            version = client.read_info(url).version
-        except FileNotFoundError:
-            return False
-        if not self._version or not self._has_own_entry(table) or self._has_previous_entry(table, ""):
-            return False
-        if has_commit_mark(table, self._directory):  # Another driver has confirmed it, in this table.
-            return False
+    def _is_entry_orphaned(self) -> bool:
+        """Return whether the entry has arrived after the table was removed, with the uploaded files."""
+        table = self._table
+        if self._version and not self._has_previous_entry(table, ""):
+            return True
+        manifest = find_output_manifest(table, self._directory)
+        if log.list_versions(table, "")[-1:] != [self._version]:  # Vacuum may have removed files.
+            return manifest is None and self._version == 0
+        return manifest is None or bool(self._find_lost_files(manifest))
+
+    def _write_metadata(self) -> None:
+        """Full storage must not delay the outcome."""
+        with ignore_full_storage(), suppress(PermissionError):
+            self._metadata_requests.write_object(self._get_mark_url(), b"", None)
+            version, umask = self._version, self._intent.umask
+            path, requests = self._spec.output_path, self._metadata_requests
+            write_checkpoint_if_due(self._storage, path, version, umask, self._is_full_refresh, requests)
+
+    def _get_mark_url(self) -> str:
+        return self._table.resolve_path(f"{self._directory}/{COMMIT_MARK_NAME}")
+
+    def _retract_mark(self) -> None:
+        """In a table that was created again, the mark would stand for a lost version."""
+        manifest_url = self._table.resolve_path(f"{self._directory}/{layout.OUTPUT_MANIFEST_NAME}")
+        if not find_object_version(manifest_url) and (version := find_object_version(self._get_mark_url())):
+            self._retractions.delete_object(self._get_mark_url(), version)
+
+    def _retract_checkpoint(self, uploads: Sequence[UploadRecord], version: int, entry_hash: str) -> None:
+        """Undo the uploads of a checkpoint that arrived after the table was removed or replaced."""
+        urls = [self._table.resolve_path(path) for path in reversed(list_checkpoint_paths(version))]
+        if all(record.upload.url not in urls for record in uploads):
+            return
+        if (entry := read_if_present(self._table, log.get_entry_path("", version))) is not None:
+            if log.compute_entry_hash(entry) == entry_hash:
+                return
+        elif max(log.list_log(self._table, "").versions, default=-1) > version:  # Log cleanup has removed the entry.
+            return
+        for url in urls:
+            if object_version := _find_own_version(url, uploads):
+                self._retractions.delete_object(url, object_version)
+
+    def _retract_entry(self) -> None:
+        """Undo an entry that arrived after the table was removed or replaced, or after log cleanup freed its name."""
+        table = self._table
+        version = find_object_version(url := table.resolve_path(self._entry_path))
+        if not version or not self._has_own_entry(table) or (is_committed := self._read_commit_status()):
+            return
+        if has_commit_mark(table, self._directory):  # A driver of a copy of the storage directory has confirmed it.
+            return
         listing = log.list_log(table, "")
-        if max(listing.checkpoints, default=-1) >= self._version:  # Log cleanup may have removed the previous entry.
-            return False
-        if self._version - 1 in listing.versions:  # Another writer may add a version, so a deletion could leave a gap.
+        if is_committed is False:
+            self._retractions.delete_object(url, version)
+        elif max(listing.checkpoints, default=-1) >= self._version:  # Log cleanup may have removed the previous entry.
+            return
+        elif self._version - 1 in listing.versions:  # Another writer may add a version, above a deletion's gap.
             commit_info = {"timestamp": int(time.time() * 1000), "operation": "RETRACT", "operationParameters": {}}
-            client.replace_object(url, version, msgspec.json.encode({"commitInfo": commit_info}) + b"\n")
+            self._retractions.write_object(url, msgspec.json.encode({"commitInfo": commit_info}) + b"\n", version)
         elif max(listing.versions, default=-1) == self._version:
-            table.remove_file(self._entry_path)
-        return True
+            self._retractions.delete_object(url, version)
+
+
+def _open_request_log(store: JobStore, intent: CommitIntent, phase: str) -> RequestLog:
+    name = f"{layout.REQUEST_PREFIX}{intent.staging_directory.partition('.')[0]}-{phase}"
+    return RequestLog(store.storage, f"{store.record_directory}/{name}")
+
+
+def _find_own_version(url: str, uploads: Sequence[UploadRecord]) -> ObjectVersion | None:
+    """Return the version of the object if one of uploads has its content."""
+    hashes = {record.content_hash for record in uploads if record.upload.url == url}
+    with suppress(FileNotFoundError):
+        if hashes and (version := find_object_version(url)) and hash_content(client.read_latest(url)) in hashes:
+            return version
+    return None
+
+
+def _check_not_object(table_url: str) -> None:
+    """Readers of the URL would keep getting that object's rows."""
+    with suppress(PermissionError):  # A policy may allow only the keys below the table.
+        if table_url.count("/") > 2 and find_object_version(table_url):
+            raise PlanningError(
+                f"output {table_url} already exists and is not a Delta table. Remove it or choose another path."
+            )
 
 
 def _find_lost_names(directory_url: str, sizes: Mapping[str, int]) -> list[str]:

@@ -2,16 +2,19 @@
 
 import os
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from subprocess import CalledProcessError
 
 from partita.model.errors import PlanningError, StorageUnavailableError
 from partita.model.job import Resumption
+from partita.model.paths import is_object_url
 from partita.model.plan import TableSink
-from partita.model.table import TableFile
+from partita.model.table import DeletionVector
 from partita.storage.delta import log
 from partita.storage.delta.checkpoint import run_checkpoint_process
 from partita.storage.delta.kept_files import find_damaged_files
+from partita.storage.delta.request_log import RequestLog
 from partita.storage.delta.snapshot import identify_vector, read_snapshot
 from partita.storage.interface import FileTree
 from partita.storage.job_store import JobStore
@@ -76,29 +79,47 @@ def _list_confirmed_paths(store: JobStore, sink: TableSink, result: JobResult) -
 
 
 def _prepare_full_refresh(store: JobStore, table: FileTree, sink: TableSink, result: JobResult) -> None:
+    version, source_index = sink.table.version - 1, sink.table.removed_source_index
+    if not is_object_url(sink.path):  # There the publisher writes it, because a cancellation cannot revoke a request.
+        write_refresh_checkpoint(store.storage, table, sink.path, version, sink.umask)
+    items = () if source_index is None else result.inputs[source_index].files
+    files = (item.table_file for item in items if item.table_file)
+    check_removed_files(table, sink.path, version, ((file.log_path, file.deletion_vector) for file in files))
+
+
+def write_refresh_checkpoint(
+    storage: FileTree, table: FileTree, table_path: str, version: int, umask: int, requests: RequestLog | None = None
+) -> None:
     """A checkpoint of the previous version keeps readers from replaying a damaged entry that is repaired later.
 
     The repair could add a file that the job does not remove. Other programs' entries have no checksum, so the
-    checkpoint is written even if no damage is known.
+    checkpoint is written even if no damage is known. Call check_removed_files afterwards.
     """
-    version, source_index = sink.table.version - 1, sink.table.removed_source_index
-    if log.find_checkpoint_version(table, log.list_log(table, ""), version) != version:
-        try:
-            run_checkpoint_process(store.storage, sink.path, version, sink.umask, allows_damaged_entry=True)
-        except CalledProcessError as error:
-            reason = error.stderr.strip().rpartition("\n")[2]
-            if error.returncode < 0 or error.returncode == os.EX_TEMPFAIL:  # The commit is then repeated.
-                reason = reason or f"its process died of signal {-error.returncode}"
-                raise StorageUnavailableError(f"cannot write a checkpoint of {sink.path}: {reason}") from error
-            raise PlanningError(
-                f"cannot write the checkpoint that precedes a full refresh of {sink.path}: {reason}\n"
-                "Repair that and resume the job, or write the table to another path."
-            ) from error
-    items = () if source_index is None else result.inputs[source_index].files
-    removed_files = {_identify_file(item.table_file) for item in items if item.table_file}
-    if not removed_files.issuperset(map(_identify_file, read_snapshot(table, "", version).files)):
-        raise PlanningError(f"the log of {sink.path} changed after planning. Run the job with a new --job-id.")
+    if log.find_checkpoint_version(table, log.list_log(table, ""), version) == version:
+        return
+    try:
+        run_checkpoint_process(storage, table_path, version, umask, allows_damaged_entry=True, requests=requests)
+    except CalledProcessError as error:
+        reason = error.stderr.strip().rpartition("\n")[2]
+        if error.returncode < 0 or error.returncode == os.EX_TEMPFAIL:  # The commit is then repeated.
+            reason = reason or f"its process died of signal {-error.returncode}"
+            raise StorageUnavailableError(f"cannot write a checkpoint of {table_path}: {reason}") from error
+        raise PlanningError(
+            f"cannot write the checkpoint that precedes a full refresh of {table_path}: {reason}\n"
+            "Repair that and resume the job, or write the table to another path."
+        ) from error
 
 
-def _identify_file(file: TableFile) -> object:
-    return log.decode_log_path(file.log_path), identify_vector(file.deletion_vector)
+def check_removed_files(
+    table: FileTree, table_path: str, version: int, removed_files: Iterable[tuple[str, DeletionVector | None]]
+) -> None:
+    """Raise PlanningError unless removed_files has the log path and the vector of each file of the version."""
+    files = read_snapshot(table, "", version).files
+    if not {_identify_file(*item) for item in removed_files}.issuperset(
+        _identify_file(file.log_path, file.deletion_vector) for file in files
+    ):
+        raise PlanningError(f"the log of {table_path} changed after planning. Run the job with a new --job-id.")
+
+
+def _identify_file(log_path: str, vector: DeletionVector | None) -> object:
+    return log.decode_log_path(log_path), identify_vector(vector)
