@@ -24,8 +24,9 @@ from partita.storage.job_store import JobStore
 from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
 from tests.storage.test_restored_jobs import back_up_storage, cancel_job, fail_running_job, restore_storage
+from tests.support.command import run_command
 from tests.support.intercepted_storage import intercept_once
-from tests.support.jobs import commit_intent, commit_job, create_job, read_values, submit_overwrite
+from tests.support.jobs import commit_intent, commit_job, create_job, read_values, resume_job, submit_overwrite
 from tests.support.users import (
     MEMBER_ID,
     OTHER_USER_ID,
@@ -187,6 +188,32 @@ def test_repeated_command_does_not_resume_a_job_that_was_cancelled_after_the_bac
     else:
         assert submit_script(storage, output_path, job_id).job.store.job_id != store.job_id
     assert store.read_history().state == "failed"
+
+
+def test_cancelled_job_does_not_hide_a_commit_of_its_id_from_another_storage_directory(storage, output_path, tmp_path):
+    cancel_job(submit_script(storage, output_path, "nightly").job.store)
+    assert submit_script(storage, output_path, "nightly").action == "cancelled"
+    script = f"COPY (FROM range(3)) TO '{output_path}' (FORMAT parquet)"
+    (tmp_path / "job.sql").write_text(script)
+    run_command("run", tmp_path / "job.sql", "--job-id=nightly", "--slots=1")
+    assert submit_script(storage, output_path, "nightly").state == "committed"
+
+
+def test_gc_does_not_expire_a_restored_job_while_its_output_is_unreadable(storage, output_path):
+    class BlindStorage(PosixStorage):
+        def read_file(self, path, *arguments, **options):
+            if path.endswith("_manifest.json"):
+                raise OSError(errno.ETIMEDOUT, "injected")
+            return super().read_file(path, *arguments, **options)
+
+    fail_running_job(store := submit_overwrite(storage, "job", output_path))
+    back_up_storage(storage)
+    resume_job(store)
+    commit_job(store, [1])
+    restore_storage(storage)
+    assert collect_garbage(BlindStorage(storage.directory), time.time(), 0).expired_job_ids == []
+    collect_garbage(storage, time.time(), 0)
+    assert store.read_history().state == "committed"
 
 
 @pytest.mark.parametrize("method_name", ["_check_driver_version", "find_replaced_files"])

@@ -5,6 +5,7 @@ import os
 import signal
 from pathlib import Path
 
+import polars
 import pyarrow.dataset
 import pytest
 
@@ -101,3 +102,17 @@ def test_reader_that_skips_invalid_files_finds_no_temporary_result(tmp_path):
             storage_path = Path(cluster.storage.directory)
             wait_until(lambda: not [*storage_path.glob("work-*"), *storage_path.glob("trash/*")], "the cleanup ends")
             assert read_ids(tmp_path) == []
+
+
+def test_glob_with_the_name_of_a_member_fails_instead_of_reading_the_replaced_output(tmp_path):
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        cluster.start_worker()
+        for value in (1, 2):
+            statements = (
+                f"COPY (SELECT {value} AS id) TO '{tmp_path}/output/{name}' (FORMAT parquet);" for name in "ab"
+            )
+            assert cluster.wait_for_job(cluster.submit_script("".join(statements), overwrite=True)).state == "committed"
+            wait_until(lambda: not list(Path(cluster.storage.directory).glob("work-*")), "the cleanup ends")
+    with pytest.raises(polars.exceptions.PolarsError):
+        polars.read_parquet(f"{tmp_path}/**/a/*.parquet")

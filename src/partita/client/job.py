@@ -31,7 +31,7 @@ from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberSt
 from partita.model.task import FileSnapshot
 from partita.storage import layout
 from partita.storage.cluster import find_latest_epoch_number, read_activity
-from partita.storage.commit_tickets import TicketRemovalError, has_retry_permit, revoke_tickets
+from partita.storage.commit_tickets import TicketRemovalError, may_have_committed, revoke_tickets
 from partita.storage.committer import commit_resumption, find_earlier_commit, record_earlier_commit
 from partita.storage.hot_key_values import add_hot_key_values
 from partita.storage.interface import is_present, translate_storage_errors
@@ -193,7 +193,9 @@ class JobClient:
             )
         except PartitaError as error:  # An unreadable output blocks only the cancellation of a restored job.
             with self._report_unknown_outcome():
-                if _call_with_deadline(self._is_restored, time.monotonic() + _CANCEL_WRITE_SECONDS):
+                if _call_with_deadline(
+                    partial(may_have_committed, self.store), time.monotonic() + _CANCEL_WRITE_SECONDS
+                ):
                     raise OutcomeUnknownError(
                         f"job {self.spec.job_id} was not cancelled. Its job directory was restored, copied or removed, "
                         f"so it may have committed since, and its output cannot be read: {error}"
@@ -281,11 +283,6 @@ class JobClient:
             f"the outcome of job {self.spec.job_id} is unknown: {reason}. "
             f"When storage is reachable, run: {self.format_command('status')}"
         )
-
-    def _is_restored(self) -> bool:
-        history = self.store.read_existing_history()
-        is_open = history.state in ("running", "failed") and not self.spec.is_from_earlier_release
-        return is_open and not has_retry_permit(self.store, history) and not self.store.read_history().is_final
 
     def _confirm_outcome(self, history: JobHistory, deadline: float) -> None:
         """Makes the outcome survive a restore. Raises OutcomeUnknownError if the job could commit after one.

@@ -125,8 +125,9 @@ def _find_named_job(storage: PosixStorage, request: JobRequest, script: Script) 
     if request.job_id is None:
         return None
     job = JobClient.find(storage, request.job_id)
-    # A job fails if a run with its id in another storage directory commits first.
-    if (job is None or _is_stopped(job)) and (status := find_applied_request(storage, request, script, request.job_id)):
+    # A run with the id in another storage directory may have committed, which fails this job or follows its end.
+    may_have_other_commit = job is None or _is_stopped(job) or job.store.read_existing_history().state == "cancelled"
+    if may_have_other_commit and (status := find_applied_request(storage, request, script, request.job_id)):
         return status
     if job:
         return _repeat_named_job(job, request, script)

@@ -144,6 +144,13 @@ def has_retry_permit(store: JobStore, history: JobHistory) -> bool:
         return is_permit_valid(*location)
 
 
+def may_have_committed(store: JobStore) -> bool:
+    """Return whether the job is unfinished in a restored copy, so that only its output shows that it has not."""
+    history = store.read_existing_history()
+    is_open = history.state in ("running", "failed") and not store.read_spec().is_from_earlier_release
+    return is_open and not has_retry_permit(store, history) and not store.read_history().is_final
+
+
 @translate_storage_errors()
 def revoke_tickets(store: JobStore, history: JobHistory) -> None:
     """Remove the ticket of each run that has ended. Raises TicketRemovalError and StorageUnavailableError."""

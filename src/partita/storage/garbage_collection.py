@@ -5,12 +5,24 @@ from contextlib import suppress
 
 import msgspec
 
-from partita.model.errors import CorruptRecordError, FormatVersionError, JobNotFoundError, StorageUnavailableError
+from partita.model.errors import (
+    CorruptRecordError,
+    FormatVersionError,
+    JobNotFoundError,
+    PlanningError,
+    StorageUnavailableError,
+    UsageError,
+)
 from partita.model.job import Expiration
 from partita.model.paths import is_object_url
 from partita.storage import job_index, layout
 from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
-from partita.storage.commit_tickets import TicketRemovalError, remove_abandoned_ticket, revoke_tickets
+from partita.storage.commit_tickets import (
+    TicketRemovalError,
+    may_have_committed,
+    remove_abandoned_ticket,
+    revoke_tickets,
+)
 from partita.storage.committer import find_earlier_commit, record_earlier_commit
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_index import IndexEntry
@@ -141,7 +153,13 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
         is_past_retention = False
     if history.state == "failed" and is_past_retention:
         with suppress(CorruptRecordError):  # A damaged specification must not keep the saved work.
-            if intent := find_earlier_commit(store, spec := store.read_spec()):
+            spec = store.read_spec()
+            try:
+                intent = find_earlier_commit(store, spec, requires_output=not force and may_have_committed(store))
+            except (PlanningError, StorageUnavailableError, UsageError) as error:
+                report.problems.append(f"job {store.job_id} may have committed: {error}. Use --force to release it.")
+                return
+            if intent:
                 try:
                     record_earlier_commit(store, spec, intent)  # Its decision takes the index of the expiration.
                 except StorageUnavailableError as error:  # On full storage, the other jobs must still expire.

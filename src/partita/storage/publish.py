@@ -207,7 +207,11 @@ class DirectoryPublisher:
         file_names = [file.path for file in manifest.files]
         create_markers(parent, self._output_name, self._commit_id, manifest.members, manifest_path, file_names)
         with suppress(FileNotFoundError):  # The guard directory is removed only after the outcome.
-            link_glob_guards(backup_parent, layout.GUARD_DIRECTORY, layout.list_text_guard_names(file_names))
+            link_glob_guards(backup_parent, layout.GUARD_DIRECTORY, names := layout.list_text_guard_names(file_names))
+            for member in manifest.members:  # A glob such as **/train/*.parquet matches only files in such a directory.
+                backup_parent.create_directory(f"{layout.GUARD_DIRECTORY}/{member}")
+                paths = (f"{member}/{name}" for name in (layout.GLOB_GUARD_NAME, *names))
+                link_glob_guards(backup_parent, layout.GUARD_DIRECTORY, paths)
         reach_crash_point(CrashPoint.REPLACE_BEFORE_RENAME)
         try:
             parent.rename(self._output_name, target_path, backup_parent)

@@ -14,6 +14,7 @@ from partita.storage.job_store import JobStore
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import finish_command, run_command, start_command, write_pages
 from tests.support.delta import assert_table_equals
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.object_store import (
     CLEAN_SCRIPT_PATH,
     STORAGE_OPTIONS,
@@ -21,6 +22,7 @@ from tests.support.object_store import (
     delete_object,
     generate_crawl,
     list_objects,
+    read_object,
     upload_directory,
 )
 
@@ -147,6 +149,29 @@ def test_paused_put_does_not_replace_another_writer(cluster, query, url, proxy):
     assert_table_equals(url, other_rows)
     run_command("vacuum", url)
     assert not any(name.endswith(".data") for name in list_objects(url))
+
+
+def test_entry_is_not_completed_while_its_key_is_unreadable(cluster, query, url, proxy):
+    outage = proxy.add_fault(r"HEAD .*/_delta_log/\d+\.json", 503, float("inf"))
+    completion = proxy.add_fault(ENTRY_WRITE, "pause")
+    cluster.start_driver()
+    cluster.start_worker()
+    job = submit_append(cluster, query, url)
+    wait_until(lambda: outage.match_count >= 3 or completion.reached.is_set(), "the driver repeats its read")
+    assert not completion.reached.is_set()
+    proxy.reset()
+    assert_committed_once(cluster, job, query, url)
+
+
+@mark_known_issue("MinIO ignores the condition if the key loses its read quorum and regains it during the request")
+def test_completion_during_a_loss_of_read_quorum_replaces_no_commit(cluster, query, url, proxy):
+    _, fault = pause_entry_put(cluster, query, url, proxy)
+    append_other_rows(query, url)
+    entry = read_object(entry_url := f"{url}/_delta_log/{0:020}.json")
+    delete_object(entry_url)  # The server takes an unreadable object for an absent one.
+    release_request(fault)
+    with expect_known_issue():
+        assert read_object(entry_url) == entry
 
 
 def test_denied_driver_reports_no_failure_while_a_put_may_arrive(cluster, query, url, proxy):

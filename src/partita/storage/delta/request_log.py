@@ -58,6 +58,8 @@ class RequestLog:
                 if (log_content := self._read_records()).is_closed:
                     revocable_requests.abort_upload(upload)
                     return False
+            if find_object_version(url) != replaced_version:  # MinIO ignores the condition while this read fails.
+                return False
             return revocable_requests.complete_upload(upload, replaced_version)
         except OSError:
             with suppress(OSError):
