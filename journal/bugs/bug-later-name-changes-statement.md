@@ -10,7 +10,7 @@ kept its quotes. `INSERT` looked only at tables.
 
 **Fix.** The names are those that the preceding statements have left. An output is bound before any view that its syntax tree may
 reach. DuckDB resolves the names in a view or a macro at each use, but Partita replaces its readers once, so a later name or a
-CTE that would hide one of those files is refused. `INSERT` asks the catalog.
+CTE that would hide one of those files is refused, as is a new value for the argument of its `query()`. `INSERT` asks the catalog.
 
 **Cost.** About 3 ms of planning for each `INSERT`.
 

@@ -108,6 +108,7 @@ def test_variable_has_the_value_that_duckdb_computes(statements):
         ("(SELECT count(*) FROM (SHOW TABLES))", "table function duckdb_"),
         ("current_setting('threads')", "describes a single process"),
         ("system.main.getvariable('n') IS NULL", r"write getvariable\('name'\)"),
+        ("(SELECT system.getvariable('n') FROM read_text('pages.csv'))", r"write getvariable\('name'\)"),
         ("(FROM query('SELECT $n'))", r"write getvariable\('name'\)"),
     ],
 )
@@ -125,6 +126,12 @@ def test_variable_that_reads_the_state_of_the_client_is_refused(value, message):
 )
 def test_try_does_not_hide_that_a_variable_is_no_constant(query):
     assert_refused(COUNT, query, "is not supported")
+
+
+@pytest.mark.parametrize("function", ["read_csv", "query_table"])
+def test_argument_of_a_reader_does_not_read_an_empty_table(function):
+    query = f"FROM {function}(coalesce((SELECT 'other.csv' FROM pages LIMIT 1), 'pages.csv'))"
+    assert_refused(PAGES, query, "cannot contain subqueries|input files must be known")
 
 
 def test_query_that_bypasses_the_placeholder_of_a_variable_is_refused():
@@ -181,10 +188,24 @@ def test_name_that_would_replace_the_files_of_an_earlier_view_is_refused(stateme
     assert_refused(f"{view}; {statement}", "FROM v", "would change the files that v reads")
 
 
-def test_second_value_of_a_variable_that_chose_the_query_of_a_view_is_refused():
-    view = "CREATE VIEW v AS FROM query_table(getvariable('path'))"
-    statements = f"SET VARIABLE path = 'pages.csv'; {view}; SET VARIABLE path = 'pages.parquet'"
-    assert_refused(statements, "FROM v", "Setting a variable twice")
+@pytest.mark.parametrize(
+    "change", ["SET VARIABLE path = 'pages.parquet'", "CREATE OR REPLACE MACRO get_path() AS 'pages.parquet'"]
+)
+def test_change_of_the_query_that_a_view_computes_is_refused_until_its_redefinition(change):
+    view = "CREATE OR REPLACE VIEW v AS FROM query_table(get_path())"
+    statements = f"CREATE MACRO get_path() AS coalesce(getvariable('path'), 'pages.csv'); {view}; {change}"
+    assert_refused(statements, "FROM v", r"Changing the argument of query\(\)")
+    assert_matches_duckdb(f"{statements}; {view}", "FROM v")
+
+
+def test_cte_that_would_replace_the_file_of_a_macro_is_refused():
+    query = """WITH "pages.csv" AS (SELECT 1 AS id) FROM read_pages()"""
+    assert_refused("CREATE MACRO read_pages() AS TABLE FROM 'pages.csv'", query, "would change the files")
+
+
+def test_clock_in_the_string_of_a_query_is_pinned():
+    script = parse_script("COPY (FROM query('SELECT current_date')) TO 'output' (FORMAT parquet)")
+    assert plan_job(script, JobSettings()).plan.pins_clock
 
 
 def test_insert_into_a_name_that_a_temporary_view_hides_is_refused():

@@ -1,7 +1,7 @@
 """Runs a script's setup statements and binds its query, with an empty table in place of each file reader."""
 
 import re
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -10,6 +10,7 @@ import duckdb
 import msgspec
 
 from partita.binding.definitions import Dependencies, list_defined_names, list_names
+from partita.binding.script_names import ScriptNames, build_replacer
 from partita.binding.script_tables import ScriptTables
 from partita.binding.source_tables import (
     SourceResolver,
@@ -20,7 +21,6 @@ from partita.binding.source_tables import (
 from partita.binding.table_variables import TableVariables, check_constant_use
 from partita.binding.variable_checks import (
     check_client_variable,
-    check_reassignment,
     check_variable_scans,
     may_read_files,
 )
@@ -36,11 +36,11 @@ from partita.duckdb_adapter.json_usage import find_json_origins
 from partita.duckdb_adapter.large_integers import find_large_integer_columns
 from partita.duckdb_adapter.plan_scans import find_plan_scans
 from partita.duckdb_adapter.reader_calls import ReaderCall
-from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES, READER_FORMATS, infer_reader_name
-from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX, ReaderReplacer
-from partita.duckdb_adapter.references import DYNAMIC_QUERY_NAMES
+from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES
+from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
 from partita.duckdb_adapter.script import Script, SetupStatement, format_redefinition
 from partita.duckdb_adapter.session_settings import capture_settings, copy_settings, is_semantic_setting
+from partita.duckdb_adapter.tokens import tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
@@ -108,14 +108,9 @@ class _ScriptBinder:
         self._script = _remove_unused_views(script, self._dependencies)
         self._binder = binder
         self._sources = SourceTables(binder, resolve, file_connection)
-        self._replacer = _build_replacer(binder, (), self._sources.create_table)
-        self._tables = ScriptTables(binder, lambda query: self._replacer.replace_readers(query))
+        self._names = ScriptNames(binder, self._dependencies, self._sources.create_table)
+        self._tables = ScriptTables(binder, lambda query: self._names.replacer.replace_readers(query))
         self._variables = TableVariables(binder)
-        self._definitions: list[SetupStatement] = []
-        """The views and macros that have not been dropped, with replaced readers in sql but not in body."""
-        self._table_statements: list[SetupStatement] = []
-        """Those that created the tables that have not been dropped."""
-        self._variable_names: set[str] = set()
         self._has_file_variable = False
         self._table_queries: list[BoundQuery] = []
         self._queries: list[BoundQuery] = []
@@ -127,7 +122,7 @@ class _ScriptBinder:
         for index, statement in enumerate(statements):
             # Outputs are bound as late as possible, since those that are bound together share the clock.
             queries = [output.query for output in self._list_pending_outputs(index)]
-            definitions = [*self._definitions, statement]
+            definitions = [*self._names.definitions, statement]
             if statement.kind != "view" or statement in self._dependencies.list_used_definitions(queries, definitions):
                 self._bind_outputs(index)
             with _name_statement(statement.label if statement.kind in _QUERY_KINDS else ""):
@@ -161,17 +156,15 @@ class _ScriptBinder:
             case "variable":
                 self._set_variable(statement)
             case "table":
-                self._check_new_name(statement)
                 self._tables.create_table(statement, partial(self._bind_table_query, statement))
-                self._table_statements.append(statement)
+                self._names.add_table(statement)
             case "insert":
                 self._tables.insert_rows(statement, partial(self._bind_table_query, statement))
             case "drop":
-                self._drop_entry(statement)
+                self._tables.drop_entry(statement)
+                self._names.remove_dropped(statement)
             case "view" | "macro":
-                self._check_new_name(statement)
-                self._binder.run_statement(sql := self._replacer.replace_in_statement(statement))
-                self._definitions.append(msgspec.structs.replace(statement, sql=sql))
+                self._names.create_definition(statement)
             case "setting" if is_semantic_setting(statement.name):
                 if self._queries or self._table_queries:
                     raise UnsupportedQueryError(
@@ -182,56 +175,32 @@ class _ScriptBinder:
                 self._binder.run_statement(statement.sql)
                 if statement.name.lower() == "timezone":
                     apply_time_zone(self._binder.connection, self._script.functions)
-        self._replacer = _limit_names(self._replacer, [*self._definitions, *self._table_statements])
-
-    def _drop_entry(self, statement: SetupStatement) -> None:
-        self._tables.drop_entry(statement)
-        keys = dict.fromkeys(("table", "view"), self._binder.list_table_keys())
-        if fold_case(statement.name) in list_defined_names(self._definitions, "macro"):
-            keys["macro"] = self._binder.list_macro_keys()
-        for statements in self._definitions, self._table_statements:
-            statements[:] = [item for item in statements if item.kind not in keys or item.key in keys[item.kind]]
-
-    def _check_new_name(self, statement: SetupStatement) -> None:
-        """DuckDB resolves the names in a view or a macro at each use, but its readers are already replaced."""
-        name, is_macro = fold_case(statement.name), statement.kind == "macro"
-        if is_macro and name not in {*self._replacer.reader_names, *self._replacer.query_function_names}:
-            return
-        if not is_macro and (name in self._replacer.view_names or not infer_reader_name(name)):
-            return
-        for definition in self._definitions:
-            references = self._dependencies.find_references(definition)
-            if references.is_dynamic or name in (references.function_names if is_macro else references.table_names):
-                raise UnsupportedQueryError(
-                    f"Creating {statement.name} after the {definition.kind} {definition.name}",
-                    f"it would change the files that {definition.name} reads",
-                    "choose another name",
-                )
 
     def _set_variable(self, statement: SetupStatement) -> None:
         """The client evaluates the value, unless DuckDB's binder finds a table or a variable of the job in it."""
-        if fold_case(statement.name) in self._variable_names:
-            check_reassignment(list(map(self._dependencies.find_references, self._definitions)))
-        self._variable_names.add(fold_case(statement.name))
-        references = self._dependencies.list_references([statement], self._definitions)
+        references = self._dependencies.list_references([statement], self._names.definitions)
         query, sql = "", statement.sql
         if references[0].has_from:
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
-            path_names = PATH_FUNCTION_NAMES - list_defined_names(self._definitions, "macro")
-            replacer = replace(self._replacer, record_paths=self._sources.record_paths, path_function_names=path_names)
+            path_names = PATH_FUNCTION_NAMES - list_defined_names(self._names.definitions, "macro")
+            replacer = replace(
+                self._names.replacer, record_paths=self._sources.record_paths, path_function_names=path_names
+            )
             query = replacer.replace_readers(f"SELECT {statement.body}")
             sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
-        self._variables.check_resolved(sql)
+        self._variables.check_resolved(sql, references)
         if (self._has_tables or any(item.has_from for item in references)) and self._needs_job(statement, sql):
             self._set_table_variable(statement)
             return
-        macro_names = list_defined_names(self._definitions, "macro")
-        check_client_variable(statement, references, self._replacer.view_names, macro_names, self._script.functions)
+        macro_names = list_defined_names(self._names.definitions, "macro")
+        check_client_variable(
+            statement, references, self._names.replacer.view_names, macro_names, self._script.functions
+        )
         self._has_file_variable |= bool(query)
-        definitions = self._dependencies.list_used_definitions([statement], self._definitions)
+        definitions = self._dependencies.list_used_definitions([statement], self._names.definitions)
         self._sources.set_variable(statement, self._script, query, definitions)
         self._variables.remove_variable(statement.name)
-        self._replacer.discard_query_calls()
+        self._names.replacer.discard_query_calls()
 
     def _needs_job(self, statement: SetupStatement, sql: str) -> bool:
         """sql is statement with replaced readers."""
@@ -246,11 +215,7 @@ class _ScriptBinder:
 
     def _set_table_variable(self, statement: SetupStatement) -> None:
         with _name_statement(statement.label):
-            if "getvariable" in list_defined_names(self._script.setup_statements, "macro"):
-                raise UnsupportedQueryError(
-                    "A macro named getvariable", "it would hide the variables that the job computes", "rename it"
-                )
-            query = self._replacer.replace_readers(f"SELECT {statement.body}")
+            query = self._names.replacer.replace_readers(f"SELECT {statement.body}")
             query_index = self._bind_table_query(statement, query)
             self._variables.set_variable(statement.name, self._binder.describe_query(query)[0][1], query_index)
 
@@ -267,7 +232,7 @@ class _ScriptBinder:
         outputs = self._list_pending_outputs(statement_count)
         labels = [f"COPY (line {output.line_number})" if self._has_tables else "" for output in outputs]
         with _name_statement(" or ".join(filter(None, labels))):
-            outputs = [msgspec.structs.replace(o, query=self._replacer.replace_readers(o.query)) for o in outputs]
+            outputs = [msgspec.structs.replace(o, query=self._names.replacer.replace_readers(o.query)) for o in outputs]
             self._queries += self._bind_queries(outputs, labels) if outputs else []
 
     def _bind_queries(
@@ -275,15 +240,19 @@ class _ScriptBinder:
     ) -> list[BoundQuery]:
         """The readers of outputs are replaced. A table may hold detected JSON, so its readers decide how it is used."""
         binder, sources, queries = self._binder, self._sources.sources, [output.query for output in outputs]
-        self._replacer.check_calls_unchanged()
+        self._names.replacer.check_calls_unchanged()
+        self._names.check_uses(queries)
         bind_steps = [partial(binder.describe_query, query) for query in queries]
         if self._variables.has_variables:
+            references = self._dependencies.list_references(queries, self._names.definitions)
             for query in queries:
-                self._variables.check_resolved(query)
-            self._variables.choose_types(queries, self._dependencies.list_references(queries, self._definitions))
+                self._variables.check_resolved(query, references)
+            self._variables.choose_types(queries, references)
         functions = self._script.functions
-        check_bind_time_arguments(binder.connection, functions, [self._replacer.check_calls_unchanged, *bind_steps])
-        self._replacer.discard_query_calls()
+        check_bind_time_arguments(
+            binder.connection, functions, [self._names.replacer.check_calls_unchanged, *bind_steps]
+        )
+        self._names.replacer.discard_query_calls()
         tables = self._tables.describe_sources(self._table_queries)
         origins = self._tables.list_json_origins(self._table_queries)
         script = msgspec.structs.replace(self._script, members=tuple(outputs))
@@ -298,7 +267,7 @@ class _ScriptBinder:
         tables |= {f"{SOURCE_TABLE_PREFIX}{index}": source for index, source in enumerate(sources)}
         json_origins = find_json_origins(tables, queries[0], binder, origins) if creates_table else {}
         cast_bounds = {
-            q: find_cast_bounds(q, self._definitions, sources, self._sources.listings, binder) for q in queries
+            q: find_cast_bounds(q, self._names.definitions, sources, self._sources.listings, binder) for q in queries
         }
         large_integers = {query: list[int]() for query in queries} | {
             output.query: find_large_integer_columns(output.query, tables, binder)
@@ -367,7 +336,7 @@ class SessionBinder:
         self._dependencies = Dependencies(binder)
 
     def add_statement(self, statement: SetupStatement) -> None:
-        replacer = _build_replacer(self._binder, self._statements, self._update_table)
+        replacer = build_replacer(self._binder, self._statements, self._update_table)
         try:
             sql = replacer.replace_in_statement(statement)
         except PlanningError:  # A job refuses only the views that it uses.
@@ -383,7 +352,7 @@ class SessionBinder:
         )
 
     def describe_query(self, query: str) -> list[tuple[str, str]]:
-        replacer = _build_replacer(self._binder, self._statements, self._update_table)
+        replacer = build_replacer(self._binder, self._statements, self._update_table)
         # The paths and files of these may have changed.
         for statement in self._dependencies.list_used_definitions([query], self._statements):
             self._binder.run_statement(format_redefinition(replacer.replace_in_statement(statement)))
@@ -409,7 +378,7 @@ def list_reader_calls(script: Script, connection: duckdb.DuckDBPyConnection) -> 
     with suppress(PlanningError):
         script = _remove_unused_views(script, dependencies)
     for index, statement in enumerate(script.setup_statements):
-        replacer = _build_replacer(binder, script.setup_statements[:index], record_call)
+        replacer = build_replacer(binder, script.setup_statements[:index], record_call)
         with suppress(PlanningError):
             if statement.kind == "variable" and dependencies.find_references(statement).has_from:
                 replacer.replace_readers(f"SELECT {statement.body}")
@@ -419,25 +388,8 @@ def list_reader_calls(script: Script, connection: duckdb.DuckDBPyConnection) -> 
                 binder.run_statement(replacer.replace_in_statement(statement))
     for output in script.outputs:
         with suppress(PlanningError):
-            _build_replacer(binder, output.setup_statements, record_call).replace_readers(output.query)
+            build_replacer(binder, output.setup_statements, record_call).replace_readers(output.query)
     return calls
-
-
-def _build_replacer(
-    binder: Binder, statements: Sequence[SetupStatement], create_table: Callable[[ReaderCall], str]
-) -> ReaderReplacer:
-    return _limit_names(ReaderReplacer(binder, (), create_table, ()), statements)
-
-
-def _limit_names(replacer: ReaderReplacer, statements: Sequence[SetupStatement]) -> ReaderReplacer:
-    """Returns a replacer for which only the names that statements create hide a file or a reader."""
-    macro_names = list_defined_names(statements, "macro")
-    return replace(
-        replacer,
-        reader_names=READER_FORMATS.keys() - macro_names,
-        view_names=list_defined_names(statements, "view", "table"),
-        query_function_names=DYNAMIC_QUERY_NAMES - macro_names,
-    )
 
 
 def _remove_unused_views(script: Script, dependencies: Dependencies) -> Script:
@@ -463,7 +415,12 @@ def has_file_variable(script: Script) -> bool:
 
 def _list_script_names(script: Script) -> set[str]:
     """Looks at the text, because DuckDB evaluates some calls while it binds."""
-    return {name for text in _list_script_texts(script) for name in list_names(text)}
+    texts = list(_list_script_texts(script))
+    names = {name for text in texts for name in list_names(text)}
+    if "query" in names:  # Its string is SQL too.
+        strings = (token.text for text in texts for token in tokenize(text) if token.kind == "string_const")
+        names.update(fold_case(word) for text in strings for word in re.findall(r"\w+", text))
+    return names
 
 
 def _list_script_texts(script: Script) -> tuple[str, ...]:

@@ -100,9 +100,14 @@ class TableVariables:
         """Returns a statement after which each read of these variables fails to bind, or "" if there are none."""
         return f"DROP MACRO {_CATALOG_NAME}.{_PLACEHOLDER_NAME}" if self._variables else ""
 
-    def check_resolved(self, sql: str) -> None:
-        """Refuses a read of one of these variables that does not call the macro getvariable."""
-        if self._variables and self._binder.plan_contains(sql, _UNRESOLVED_NAME):
+    def check_resolved(self, sql: str, references: Sequence[References]) -> None:
+        """Refuses a read of one of these variables that does not call the macro getvariable.
+
+        references are those of sql and its definitions. They also cover a plan that cannot be serialized.
+        """
+        calls = (item for item in references if item.has_system_getvariable)
+        is_named = any(item.may_read_variable(name) for item in calls for name in self._variables)
+        if is_named or (self._variables and self._binder.plan_contains(sql, _UNRESOLVED_NAME)):
             raise UnsupportedQueryError(
                 "Reading a variable from a table as $name or through the catalog system",
                 "its value is unknown until the job runs",

@@ -66,11 +66,3 @@ def check_client_variable(
             "it would turn a missing model into NULL",
             "write the value as a subquery of the main query",
         )
-
-
-def check_reassignment(references: Sequence[References]) -> None:
-    """references are those of the views and macros. The argument of query() was evaluated at their definition."""
-    if any(item.is_dynamic for item in references) and any("getvariable" in item.function_names for item in references):
-        raise UnsupportedQueryError(
-            "Setting a variable twice", "an earlier view or macro may have used its first value", "rename one"
-        )

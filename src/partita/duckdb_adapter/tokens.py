@@ -14,10 +14,6 @@ UNICODE_SPACE = re.compile("[\u00a0\u2000-\u200b\u202f\u205f\u2060\u3000\ufeff]"
 """DuckDB's parser replaces these by spaces outside quotes. Its tokenizer does not."""
 _OPENING_BRACKETS = ("(", "[", "{")
 _CLOSING_BRACKETS = (")", "]", "}")
-TABLE_KEYWORDS = frozenset(
-    {"from", "table", "summarize", "describe", "show", "pivot", "pivot_wider", "unpivot", "pivot_longer"}
-)
-"""A query that reads a table or a file has one of these."""
 
 
 @dataclass(frozen=True, slots=True)
