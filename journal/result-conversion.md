@@ -27,3 +27,8 @@ vector are concatenated into one chunk.
 **Wrong guess: that the three scripts showed all gaps.** Probing DuckDB showed that it also drops a zone name in text for `TIMESTAMP`, stores
 invalid `JSON`, and reads NaN inside a `VARIANT` as NULL. `tests/api/test_result_conversion.py` therefore passes 51 values as each of 32 types
 in three forms, and requires that DuckDB reads each accepted one as a value.
+
+**What a tester (a model) then found.** Four regressions: a float for `DECIMAL` was rounded to 15 digits, NaN inside a pandas cell stayed NaN, a
+scalar `TIME` or `TIMESTAMP_MS` ran one query for each row (200 times slower), and four valid values of a schema were refused. The matrix had
+checked only that values arrive, and few expected values. Two older faults: PyArrow ends NumPy's bytes at a zero byte, and DuckDB drops the
+backslash of a JSON escape in text for a list, which now fails the job.

@@ -112,6 +112,11 @@ def test_duckdb_accepts_every_converted_result(connection, kind, type_name):
         (2**100 + 1, "HUGEINT", str(2**100 + 1)),
         (2**200 + 1, "BIGNUM", str(2**200 + 1)),
         (Decimal("1E+2"), "DECIMAL(4, 1)", "100.0"),
+        (1700000000.123456, "DECIMAL(18, 6)", "1700000000.123456"),
+        (1234567890123456.0, "DECIMAL(18, 2)", "1234567890123456.00"),
+        (NOON.replace(microsecond=1000), "TIMESTAMP_MS", "2026-01-02 12:00:00.001"),
+        ("2026-01-02T12:00+0530", "TIMESTAMPTZ_NS", "2026-01-02 06:30:00+00"),
+        ("12:00:00.123456789", "TIME_NS", "12:00:00.123456789"),
         (ID, "UUID", str(ID)),
         ("yes", "BOOLEAN", "true"),
         (-math.inf, "FLOAT", "-inf"),
@@ -140,6 +145,7 @@ def test_exact_result_arrives_unchanged(connection, kind, value, type_name, expe
         ([1, 2], "INTEGER[3]"),
         ("2026-01-02 12:00:00 Europe/Paris", "TIMESTAMP"),
         ("12:00:00+05", "TIME_NS"),
+        ('["a\\nb"]', "VARCHAR[]"),
         ("blue", "ENUM('red')"),
         ("{a", "JSON"),
         (5, "INTERVAL"),
@@ -152,6 +158,22 @@ def test_inexact_result_is_invalid(connection, kind, value, type_name):
         convert_result(kind, build_converter(connection.sqltype(type_name)), value)
 
 
+@pytest.mark.parametrize(
+    ("value", "type_name"),
+    [
+        (datetime.time(1, 2, 3, 4), "TIME"),
+        (NOON, "TIMESTAMP_MS"),
+        ("2026-01-02 12:00:00+0000", "TIMESTAMPTZ"),
+        (NOON.replace(tzinfo=OFFSET).timetz(), "TIMETZ"),
+        ("01", "BIT"),
+    ],
+    ids=str,
+)
+def test_usual_scalar_result_needs_no_query(connection, monkeypatch, value, type_name):
+    monkeypatch.setattr("partita.udf.results._normalize_text", None)
+    assert format_result(connection, "scalar", type_name, value)
+
+
 def test_nan_in_a_variant_is_invalid(connection):
     with pytest.raises(ResultTypeError, match="NaN as NULL"):
         format_result(connection, "scalar", "VARIANT", {"scores": [math.nan]})
@@ -162,6 +184,12 @@ def convert_column(connection, values, arrow_type):
     column_type = connection.from_arrow(schema.empty_table()).types[0]
     converters = build_column_converters(connection.sqltype(f"STRUCT(value {column_type})[]"))
     return convert_table({"value": values}, schema, converters)["value"].combine_chunks()
+
+
+class Series(list):
+    """Has the attribute by which a column of pandas is recognized."""
+
+    isna = None
 
 
 HEADERS_TYPE = pa.struct({"content-type": pa.string(), "Server": pa.string()})
@@ -185,6 +213,13 @@ HEADERS_TYPE = pa.struct({"content-type": pa.string(), "Server": pa.string()})
         (["en", None], pa.dictionary(pa.int8(), pa.string()), ["en", None]),
         ([b"ab"], pa.binary(2), [b"ab"]),
         (np.ones((1, 2)), pa.list_(pa.float32(), 2), [[1, 1]]),
+        ([None, {"id": 1}], pa.struct([pa.field("id", pa.int8(), nullable=False)]), [None, {"id": 1}]),
+        ([ID.bytes], pa.uuid(), [ID.bytes]),
+        (pa.array([200]).dictionary_encode(), pa.dictionary(pa.int8(), pa.int64()), [200]),
+        (["é"], pa.binary(), ["é".encode()]),
+        (np.array([b"a\0b"]), pa.binary(), [b"a\0b"]),
+        (Series([np.array([1, math.nan]), math.nan]), pa.list_(pa.int64()), [[1, None], None]),
+        (Series([{"score": math.nan}]), pa.struct({"score": pa.float64()}), [{"score": None}]),
         ([None], pa.null(), [None]),
         ([], HEADERS_TYPE, []),
     ],

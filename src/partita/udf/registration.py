@@ -215,8 +215,7 @@ def convert_table(result: Any, schema: Any, converters: Sequence["ResultConverte
         check_result(partial(converter.convert_column, target=field.type), column)
         for converter, field, column in zip(converters, schema, columns, strict=True)
     ]
-    output = pa.table(arrays, names)
-    return output if output.schema == schema else check_result(output.cast, schema)
+    return pa.Table.from_arrays(arrays, schema=schema)
 
 
 def _convert_argument(chunked_array: Any) -> Any:

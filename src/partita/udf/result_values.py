@@ -43,7 +43,10 @@ TEMPORAL_TYPES = {
 }
 _FRACTION_DIGIT_COUNTS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
 _TEMPORAL_TEXT = re.compile(r"(?P<date>.*?)(?P<time>\d+:[\d:]+)\.?(?P<fraction>\d*)(?P<offset>.*)")
-_ISO_TEXT = re.compile(r"\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?(Z|[+-]\d\d(:\d\d)?)?)?|\d\d:\d\d:\d\d")
+_ISO_TIME = r"\d\d:\d\d(:\d\d(\.\d{1,9})?)?"
+_ISO_TEXT = re.compile(rf"\d\d\d\d-\d\d-\d\d([ T]{_ISO_TIME}(Z|[+-]\d\d(:?\d\d)?)?)?|{_ISO_TIME}")
+_NANOSECOND_YEARS = range(1678, 2262)
+_ZONED_TIME = re.compile(r"([01]\d|2[0-3])(:[0-5]\d){2}(\.\d{6})?[+-](0\d|1[0-4]):[0-5]\d")
 _ZERO_OFFSET = re.compile(r"\s*(Z|UTC|[+-][0:]+)?\s*", re.IGNORECASE)
 _NONZERO_DIGIT = re.compile("[1-9]")
 _SUBMICROSECOND_FRACTION = re.compile(r"\.\d{6}\d*[1-9]")
@@ -60,7 +63,7 @@ def build_value_converter(data_type: DuckDBPyType) -> Callable[[Any], Any]:
         case type_id if type_id in INTEGER_RANGES:
             return partial(_convert_integer, INTEGER_RANGES[type_id])
         case "bignum":
-            return lambda value: UnparsedText(_scale_number(value, 0))
+            return lambda value: str(_scale_number(value, 0))
         case "decimal":
             parameters: Any = dict(data_type.children)
             return partial(_convert_decimal, parameters["precision"], parameters["scale"])
@@ -76,7 +79,9 @@ def build_value_converter(data_type: DuckDBPyType) -> Callable[[Any], Any]:
         case "blob":
             return _convert_blob
         case "uuid":
-            return lambda value: str(value if isinstance(value, uuid.UUID) else uuid.UUID(_convert_text(value)))
+            return _convert_uuid
+        case "bit":
+            return lambda value: text if re.fullmatch("[01]+", text := _convert_text(value)) else UnparsedText(text)
         case "interval":
             return _convert_interval
         case "time with time zone":
@@ -106,8 +111,12 @@ def _scale_number(value: Any, scale: int) -> int:
     """Returns value * 10**scale. A float has 15 significant decimal places, so 0.1 + 0.2 has one."""
     if not isinstance(value, numbers.Rational | float | Decimal | str):
         raise TypeError
-    number = f"{value:.15g}" if scale and isinstance(value, float) else value
-    number = Decimal(number) if isinstance(number, str) else number
+    if scale and isinstance(value, float):
+        with suppress(ValueError):
+            return _scale_number(repr(value), scale)
+        _scale_number(f"{value:.15g}", scale)
+        return int(round(Fraction(value), scale) * 10**scale)
+    number = Decimal(value) if isinstance(value, str) else value
     if isinstance(number, Decimal) and number and abs(number.adjusted()) > sys.int_info.default_max_str_digits:
         raise OverflowError("it is out of range")
     scaled = Fraction(number) * 10**scale
@@ -175,7 +184,13 @@ def _convert_blob(value: Any) -> bytes:
         return bytes(value)
     if "\\" in _convert_text(value):  # DuckDB would read an escape sequence.
         raise ValueError
-    return str.encode(value, "ascii")
+    return str.encode(value)
+
+
+def _convert_uuid(value: Any) -> str:
+    if isinstance(value, bytes):
+        return str(uuid.UUID(bytes=value))
+    return str(value if isinstance(value, uuid.UUID) else uuid.UUID(_convert_text(value)))
 
 
 def _convert_interval(value: Any) -> datetime.timedelta | UnparsedText:
@@ -198,14 +213,14 @@ def _convert_interval(value: Any) -> datetime.timedelta | UnparsedText:
     return result
 
 
-def _convert_zoned_time(value: Any) -> UnparsedText:
+def _convert_zoned_time(value: Any) -> str:
     text = str(value) if isinstance(value, datetime.time) else _convert_text(value)
     parts = _TEMPORAL_TEXT.match(text)
     if not parts or parts["date"].strip() or _SUBMICROSECOND_FRACTION.search(text):
         raise ValueError
     if isinstance(value, datetime.time) and value.tzinfo and value.utcoffset() is None:
         raise ValueError("its zone has no offset without a date")
-    return UnparsedText(text)
+    return text if _ZONED_TIME.fullmatch(text) else UnparsedText(text)
 
 
 def _convert_temporal(target: Any, value: Any) -> Any:
@@ -223,12 +238,21 @@ def _convert_temporal(target: Any, value: Any) -> Any:
         if _NONZERO_DIGIT.search(lost_text):
             raise ValueError
     if _ISO_TEXT.fullmatch(text):
-        with suppress(ValueError):  # DuckDB also accepts 24:00:00 and the year 0.
-            if pa.types.is_time(target):
-                return datetime.time.fromisoformat(text)
-            time = datetime.datetime.fromisoformat(text)
-            if pa.types.is_date(target):
-                return time.date()
-            if target.unit == "us":  # DuckDB cannot convert a datetime to another unit.
-                return time if target.tz else time.replace(tzinfo=None)
+        with suppress(OverflowError, ValueError):  # DuckDB also accepts 24:00:00 and the year 0.
+            return _parse_iso_text(target, text, parts["fraction"] if parts else "")
     return UnparsedText(text)
+
+
+def _parse_iso_text(target: Any, text: str, fraction: str) -> Any:
+    """Returns valid text for a unit other than microseconds, to which DuckDB cannot convert Python's types."""
+    if pa.types.is_date(target):
+        return datetime.datetime.fromisoformat(text).date()
+    if pa.types.is_time(target):
+        time = datetime.time.fromisoformat(text)
+        return time if target.unit == "us" else f"{time:%H:%M:%S}.{fraction or 0}"
+    timestamp = datetime.datetime.fromisoformat(text)
+    if target.unit == "us":
+        return timestamp if target.tz else timestamp.replace(tzinfo=None)
+    if timestamp.year not in _NANOSECOND_YEARS:
+        raise OverflowError
+    return f"{timestamp:%Y-%m-%d %H:%M:%S}.{fraction or 0}{timestamp.strftime('%z') if target.tz else ''}"

@@ -6,6 +6,7 @@ of the declared type, or text that DuckDB has already parsed once.
 
 import datetime
 import math
+import re
 import threading
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -67,7 +68,7 @@ def build_converter(data_type: DuckDBPyType) -> "ResultConverter":
 class ResultConverter(ABC):
     """All methods raise TypeError, ValueError or ArithmeticError for a result that the type does not hold.
 
-    target is the type that a schema declares for a column, which a safe cast of the returned array reaches. Without
+    target is the type that a schema declares for a column, and the returned array has it. Without
     it, the array is for DuckDB, and its type depends only on the SQL type.
     """
 
@@ -93,8 +94,9 @@ class ResultConverter(ABC):
             array = array.chunk(0) if array.num_chunks == 1 else array.combine_chunks()
             return self.convert_array(array, target)
         if hasattr(values, "isna"):  # For pandas, NaN is missing in every type.
-            return self.build_array([_unwrap_value(value, is_nan_missing=True) for value in values], target)
-        return self.build_array(list(values), target)
+            return self.build_array(map(_remove_nan, values), target)
+        is_text_array = isinstance(values, np.ndarray) and values.dtype.kind in "SU"
+        return self.build_array(values.tolist() if is_text_array else values, target)
 
     def convert_array(self, array: Any, target: Any) -> Any:
         if array.type == target and not self.has_interval:
@@ -107,12 +109,13 @@ class ResultConverter(ABC):
             return self.convert_array(pc.run_end_decode(array), target)
         if isinstance(array.type, pa.FixedShapeTensorType | pa.JsonType):
             return self.convert_array(array.storage, target)
-        converted = self._convert_array(array, target)
-        return self.build_array(array.to_pylist(), target) if converted is None else converted
+        converted = self._convert_array(array, _get_value_type(target))
+        return self.build_array(array.to_pylist(), target) if converted is None else _cast_array(converted, target)
 
     def build_array(self, values: Iterable[Any], target: Any) -> Any:
         is_nan_missing = not (self.holds_nan or self.rejects_nan)
-        return self._build_array([_unwrap_value(value, is_nan_missing) for value in values], target)
+        values = [_unwrap_value(value, is_nan_missing) for value in values]
+        return _cast_array(self._build_array(values, _get_value_type(target)), target)
 
     @abstractmethod
     def _convert_value(self, value: Any) -> Any: ...
@@ -148,7 +151,7 @@ class _LeafConverter(ResultConverter):
         result = self._convert_leaf(value)
         if type(result) is UnparsedText:
             return _normalize_text(result, self.type_name)
-        if self._is_zoned and not result.tzinfo:
+        if self._is_zoned and not isinstance(result, str) and not result.tzinfo:
             if isinstance(value, datetime.datetime):
                 raise self._build_error(value, "it has no time zone")
             return result.replace(tzinfo=datetime.UTC)  # As DuckDB reads the text of a scalar function.
@@ -162,8 +165,8 @@ class _LeafConverter(ResultConverter):
         with suppress(OverflowError):  # PyArrow infers no integer type above 64 signed bits.
             if len(classes) == 1 and classes <= _PLAIN_CLASSES:
                 array = pa.array(values)
-                if (converted := self._convert_array(array, target)) is not None:
-                    return converted
+                if (converted := self._convert_array(array, _get_value_type(target))) is not None:
+                    return _cast_array(converted, target)
         return super().build_array(values, target)
 
     def _convert_array(self, array: Any, target: Any) -> Any:
@@ -227,7 +230,8 @@ class _LeafConverter(ResultConverter):
 
     def _build_array(self, values: list[Any], target: Any) -> Any:
         values = [None if value is None else self._convert_leaf(value) for value in values]
-        has_text = UnparsedText in set(map(type, values))
+        classes = set(map(type, values))
+        has_text = UnparsedText in classes or (str in classes and self._type_id in TEMPORAL_TYPES)
         if self._type_id == "interval" and not has_text:
             return self._convert_intervals(pa.array(values, pa.duration("us")), target)
         if self._type_id == "uuid" and isinstance(target, pa.UuidType):
@@ -345,8 +349,9 @@ class _StructConverter(ResultConverter):
         return self._assemble_array(members, _build_mask(values), target)
 
     def _assemble_array(self, members: Sequence[Any], mask: Any, target: Any) -> Any:
-        """PyArrow's cast fills a field with NULL unless it has exactly the target's name."""
-        return pa.StructArray.from_arrays(members, self._names if target is None else target.names, mask=mask)
+        """A cast would fill a field with NULL unless it had exactly the target's name."""
+        fields = {"names": self._names} if target is None else {"fields": list(target)}
+        return pa.StructArray.from_arrays(members, mask=mask, **fields)
 
 
 class _MapConverter(ResultConverter):
@@ -485,13 +490,28 @@ def _unwrap_value(value: Any, is_nan_missing: bool) -> Any:
     return None if is_nan_missing and isinstance(value, float) and math.isnan(value) else value
 
 
+def _remove_nan(value: Any) -> Any:
+    """Replaces NaN by None at any depth."""
+    if not _contains_nan(value):
+        return value
+    if isinstance(value, dict):
+        return {key: _remove_nan(item) for key, item in value.items()}
+    if isinstance(value, list | tuple | np.ndarray):
+        return getattr(value, "_make", list)(map(_remove_nan, value))
+    return None
+
+
 def _contains_nan(value: Any) -> bool:
+    if isinstance(value, np.ndarray) and value.dtype.kind != "O":
+        return value.dtype.kind == "f" and bool(np.isnan(value).any())
     if isinstance(value, list | tuple | dict | np.ndarray):
         return any(map(_contains_nan, value.values() if isinstance(value, dict) else value))
     return isinstance(value, float | np.floating) and math.isnan(value)
 
 
 def _has_objects(values: Any) -> bool:
+    if isinstance(values, np.ndarray) and values.dtype.kind in "SU":  # PyArrow would end a value at a zero byte.
+        return True
     if hasattr(values, "dtype"):
         return str(values.dtype) == "object" or getattr(values, "ndim", 1) > 1
     return not any(hasattr(values, f"__arrow_{name}__") for name in ("array", "c_array", "c_stream"))
@@ -511,6 +531,19 @@ def _remove_views(array: Any) -> Any:
     return array.cast(
         {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}.get(array.type, array.type)
     )
+
+
+def _get_value_type(target: Any) -> Any:
+    return target.value_type if isinstance(target, pa.DictionaryType) else target
+
+
+def _cast_array(array: Any, target: Any) -> Any:
+    """The values of array are exact, so only a layout or a coarser unit can differ."""
+    if target is None or array.type == target:
+        return array
+    if pa.types.is_dictionary(target):
+        array = array.cast(target.value_type).dictionary_encode()
+    return array.cast(target)
 
 
 def _get_member_type(target: Any, index: int) -> Any:
@@ -537,6 +570,8 @@ def _normalize_text(text: str, type_name: str) -> Any:
 
 def _parse_text(text: str, type_name: str) -> Any:
     """type_name has only VARCHAR members, so the cast rounds nothing."""
+    if set(re.findall(r"\\(.)", text)) - set("\\'\""):
+        raise ResultTypeError(f"DuckDB would drop a backslash of {text!r:.200}. Return the parsed value.")
     return cast_texts([text], type_name)[0].as_py()
 
 
