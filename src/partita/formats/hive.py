@@ -11,6 +11,12 @@ _EXACT_TYPES = {"DATE": "TIMESTAMP"} | {
     f"{sign}{name}": "DECIMAL(38, 15)" for sign in ("", "U") for name in ("TINYINT", "SMALLINT", "INTEGER", "BIGINT")
 }
 """For the stored types to which a cast would round the key, a type that holds both."""
+_EXACT_TEXTS = {
+    "BIGINT": re.compile(r"\s*[+-]?\d+\s*"),
+    "DATE": re.compile(r"\s*\d{4}.*|-?infinity"),
+    "TIMESTAMP": re.compile(r"\s*\d{4}[\d/-]*([ T][\d:]+(\.\d{1,6}0*)?(Z| UTC|\+[0:]+)?)?\s*|-?infinity"),
+}
+"""By detected type, the texts of a key that keep their meaning. DuckDB also reads 0x1F as 31, and 26-01-02 as 0026."""
 _SEPARATOR = re.compile(r"[/\\]")
 
 
@@ -26,6 +32,15 @@ def parse_partitions(path: str) -> dict[str, str]:
         if key and component.count("=") == 1 and "?" not in component and "\n" not in component:
             partitions.setdefault(key, value)
     return partitions
+
+
+def find_changed_value(key: str, detected_type: str, paths: Sequence[str]) -> str | None:
+    """Returns a value of key that the cast to detected_type would change."""
+    if (pattern := _EXACT_TEXTS.get(detected_type)) is None:
+        return None
+    values = (unquote(parse_partitions(path).get(key, "NULL")) for path in paths)
+    texts = (value for value in values if value.upper() not in ("", "NULL", "__HIVE_DEFAULT_PARTITION__"))
+    return next((text for text in texts if not pattern.fullmatch(text)), None)
 
 
 def format_key_mismatch(key: str, escaped_value: str, stored_type: str) -> str:

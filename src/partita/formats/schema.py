@@ -16,7 +16,7 @@ from partita.duckdb_adapter.reader_sql import (
 from partita.duckdb_adapter.type_members import (
     format_without_unnamed_fields,
 )
-from partita.formats.hive import parse_partitions, select_representative_paths
+from partita.formats.hive import find_changed_value, parse_partitions, select_representative_paths
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import UnsupportedQueryError
 from partita.model.identifiers import fold_case
@@ -77,7 +77,20 @@ def bind_schema(
         pinned_options["filename"] = quote_string(filename_column)
     expressions = _build_filename_expressions(filename_column, paths)
     key_names = tuple(column.name for column in hive_columns.values() if fold_case(column.name) in stored_names)
-    return ResolvedSchema(columns, pinned_options, tuple(generated_names), expressions, stored_key_names=key_names)
+    refused_fields = () if "hive_types" in options else _refuse_changed_keys(hive_columns, representative_paths)
+    return ResolvedSchema(columns, pinned_options, tuple(generated_names), expressions, refused_fields, key_names)
+
+
+def _refuse_changed_keys(hive_columns: Mapping[str, Column], paths: Sequence[str]) -> tuple[RefusedField, ...]:
+    return tuple(
+        RefusedField(
+            (fold_case(key),),
+            f'the hive key "{key}" has the value {value!r}, which its detected type {column.type} would change. '
+            f"Pass hive_types = {{{quote_string(key)}: 'VARCHAR'}}.",
+        )
+        for key, column in hive_columns.items()
+        if (value := find_changed_value(key, column.type, paths))
+    )
 
 
 def bind_columns(

@@ -58,7 +58,7 @@ def resolve_csv_schema(stated: StatedOptions, paths: Sequence[str]) -> ResolvedS
         RefusedField((fold_case(name),), f'column "{name}" is ambiguous: {reason}') for name, reason in reasons.items()
     )
     options = format_dialect_options(dialect) | schema.options | stated.select_texts("types")
-    return dataclasses.replace(schema, options=options, refused_fields=refused_fields)
+    return dataclasses.replace(schema, options=options, refused_fields=schema.refused_fields + refused_fields)
 
 
 class _Sampler:

@@ -97,7 +97,7 @@ def _pin_schema(
     schema = bind_schema(connection, "json", paths, sample.paths[:1], pinned_options | binding_options)
     pinned_options = {name: value for name, value in schema.options.items() if name not in binding_options}
     pinned_options |= {name: options[name] for name in options.keys() & {"compression"}}
-    return replace(schema, options=pinned_options | key_options, refused_fields=refused_fields)
+    return replace(schema, options=pinned_options | key_options, refused_fields=schema.refused_fields + refused_fields)
 
 
 def _has_geojson_name(path: str) -> bool:
