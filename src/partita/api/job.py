@@ -166,7 +166,8 @@ class JobLauncher:
         check_not_importing()
         if self._stall_timeout_seconds is not None:
             request = replace(request, stall_timeout_seconds=self._stall_timeout_seconds)
-        return call_unless_blocked(partial(self._submit_request, request, will_wait), request.stall_timeout_seconds)
+        submit_request = partial(self._submit_request, request, will_wait)
+        return call_unless_blocked(submit_request, request.stall_timeout_seconds, release=Job.close)
 
     def _submit_request(self, request: JobRequest, will_wait: bool) -> Job:
         """Unless will_wait, the program may succeed without the outcome, as after `run --detach`."""

@@ -18,8 +18,13 @@ _POLL_SECONDS = 1.0
 _abandonment: ContextVar[threading.Event] = ContextVar("abandonment")
 
 
-def call_unless_blocked(function: Callable[[], Result], timeout_seconds: float = 0.0) -> Result:
-    """Calls function in a thread. After OutcomeUnknownError or Ctrl-C, it runs until it calls check_not_abandoned."""
+def call_unless_blocked(
+    function: Callable[[], Result], timeout_seconds: float = 0.0, release: Callable[[Result], None] | None = None
+) -> Result:
+    """Calls function in a thread. After OutcomeUnknownError or Ctrl-C, it runs until it calls check_not_abandoned.
+
+    If it returns instead, release receives the result that the caller no longer gets.
+    """
     check_not_abandoned()
     abandonment = threading.Event()
 
@@ -33,6 +38,8 @@ def call_unless_blocked(function: Callable[[], Result], timeout_seconds: float =
         wait_unless_blocked(future, timeout_seconds, other_threads)
     except BaseException:
         abandonment.set()
+        if release:
+            future.add_done_callback(lambda _: future.exception() or release(future.result()))
         wait([future], _POLL_SECONDS)
         raise
     return future.result()
