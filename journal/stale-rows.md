@@ -21,10 +21,11 @@ which was not timed. `clean.sql` and the nine benchmarked forms keep their compa
 
 Wrong guess: `ln(0)` does not raise an error in DuckDB 2.0, so the first test of the fourth finding passed without the fix.
 
+An uncompressed Parquet file in which one value is overwritten, with an equal size, footer and modification time, once kept its old row. That no longer
+occurs: `FileSnapshot.version_id` includes the change time, also for the files of Partita's outputs. `tests/sources/test_unchecked_files.py` covers both kinds.
+
 ## Left as they are
 
-- An uncompressed Parquet file in which one value is overwritten, and whose size, footer and modification time stay equal,
-  keeps its old row. The guarantees state this limit. Its change time differs, but so does that of every hard-linked file.
 - A `rejected-*` file that is damaged but keeps its size fails the refresh until `--full-refresh`, like a data file.
 - Lengths and Python scores of rejected rows stay in the table's directory.
 - The order of a `dict` is not part of a function's identity (evidence-for-reuse.md).

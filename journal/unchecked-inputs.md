@@ -33,6 +33,11 @@ One of 300 directories, local run with 4 slots and so without a catalog, page ca
 JSON has no footer, and any record may add the member, so its cost grows with the excluded bytes. Only a sample would be cheaper, and
 that is a guess. On a cluster the catalog makes it a cost of the first job. A call that states `columns` has declared what it reads, and is exempt.
 
+The files that the check ignores cause no wrong row. The directory decides the key's value in DuckDB and here, whether or not a file is read, so the
+filter selects the same rows as it would after reading them all. The check only reports a value that the key hides. A damaged, unfinished or unreadable
+file has none that a reader could return, nor has a JSON member outside the stated `columns`. `tests/sources/test_unchecked_files.py` compares an unfinished file and
+such a member with DuckDB's unfiltered rows.
+
 Wrong guesses:
 
 - The file's header decides for CSV. If the other files have one column, no delimiter is pinned, and `id,k` was one field. The check now tries each delimiter in that line.

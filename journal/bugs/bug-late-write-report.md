@@ -1,6 +1,6 @@
 # A task committed the rows of an input that was being overwritten
 
-**Status: fixed.**
+**Status: fixed, unless the writer's mount never reports the write.**
 
 **Symptom.** On MooseFS, another machine overwrote half of a CSV file without truncating it, as `rsync --inplace` and `dd conv=notrunc` do,
 just before its task ran. 4 of 6 jobs committed 500 old and 500 new rows, and 3 of 5 in release 0.6.0.
@@ -43,5 +43,11 @@ That caused a regression: a job that failed within 1.5 s of its scan retained no
 
 No wait covers a writer's mount that is paused or killed within that second. That breaks a
 [requirement](../../docs/operations/file-systems.md) of the file system.
+
+That case was tried again. With the writer's mount paused, in 4 of 4 writes, neither the times nor the chunk's version changed, but the signature of
+`mfsfileinfo -s` did. As part of the version, it would have to be read for every input at the listing and after the last read, also for the files
+whose results a job reuses. A trial on 300 files of one chunk took 0.54, 0.64 and 0.55 s, against 0.10, 0.13 and 0.08 s for `stat`. With one of a file's two
+chunkservers paused, it blocked for 20 s. It also needs MooseFS's tools on every node and client. It was not built, and the case is a known issue:
+`tests/known_issues/test_changing_inputs.py`.
 
 **Test.** `tests/moosefs/test_overwritten_inputs.py` and `tests/sources/test_late_writes.py`.

@@ -23,6 +23,9 @@ MooseFS, beside a crawler that only renamed complete files into the directory, a
 better there. A program that keeps moving the rest of the newest file into a new one, each time before the `stat` call, leaves the
 names, sizes and whole-second times that a crawler of the same pieces leaves.
 
+No fix is possible for a move in two steps either. After a compaction has written its new file and before it removes the old one, the directory is stable for any
+length of time, and equals that of a crawler which has written a row twice. DuckDB returns the row twice too. `tests/known_issues/test_changing_inputs.py` holds that case.
+
 **Cost.** One `stat` call for each directory with new files, and more listings beside a program that removes files. Not timed.
 
 **Tests.** `tests/sources/test_concurrent_listings.py`.

@@ -28,6 +28,11 @@ def test_query_function_reads_a_file(path, call, template):
     assert run_query(f"FROM {template.format(call)}", f"CREATE VIEW pages AS FROM {call};") == [(1,)]
 
 
+def test_string_of_query_sees_a_cte_that_is_named_like_a_file():
+    write_files("csv", "id\n7\n")
+    assert run_query("""WITH "0.csv" AS (SELECT 1 AS id) FROM query('FROM ''0.csv''')""") == [(1,)]
+
+
 def test_query_function_takes_a_macro_parameter():
     setup = "CREATE VIEW pages AS SELECT 1; CREATE MACRO read_view(name) AS TABLE FROM query('FROM ' || name);"
     assert run_query("FROM read_view('pages')", setup) == [(1,)]

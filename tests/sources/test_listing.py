@@ -1,4 +1,5 @@
 import errno
+import math
 import os
 import random
 from pathlib import Path
@@ -9,7 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from partita.model.errors import PlanningError, StorageUnavailableError
-from partita.sources.listing import expand_path, match_glob
+from partita.sources.input_files import match_patterns
+from partita.sources.listing import ANY_FORMAT, expand_path, match_glob
 
 NAMES = ["a", "a-b", "a.b", "ab", "B", ".h", "é", "k=1", "x y", "it's", "o[1]", "o1", "s*"]
 COMPONENTS = ["*", "*", "**", "a*", "?", "[a-b]*", "[!a]*", "a", "o[1]", "*b", ".", "k=*"]
@@ -58,6 +60,26 @@ def test_glob_lists_the_files_of_duckdb_in_its_order(
             matching_paths = {path for path in regular_paths if match_glob(expansion.glob, path)}
             assert matching_paths == set(regular_paths).intersection(expansion.paths), pattern
     assert matched_count > 15
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_path_function_lists_the_files_and_directories_of_duckdb(tmp_path, monkeypatch, seed):
+    generator = random.Random(seed)
+    create_tree(tmp_path, generator, 3)
+    monkeypatch.chdir(tmp_path)
+    directory_count = 0
+    for _ in range(150):
+        components = generator.choices([item for item in COMPONENTS if item != "."], k=generator.randint(1, 3))
+        if components.count("**") > 1:
+            continue
+        pattern = os.path.join(generator.choice(["", str(tmp_path)]), *components) + generator.choice(["", "/"])
+        matches = match_patterns(ANY_FORMAT, [pattern], True, "", math.inf)
+        expected = [path for (path,) in duckdb.execute("FROM glob(?)", [pattern]).fetchall()]
+        if pattern.endswith("**/"):  # For a file f, DuckDB's f/**/ returns f.
+            expected = list(filter(os.path.isdir, expected))
+        assert matches.list_names() == expected, pattern
+        directory_count += len(matches.directories)
+    assert directory_count > 15
 
 
 def test_name_with_glob_characters_is_literal_if_the_glob_matches_nothing(tmp_path: Path) -> None:

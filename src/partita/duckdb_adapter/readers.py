@@ -154,7 +154,7 @@ class ReaderReplacer:
                 f"FROM {quote_string(table)}" if table in paths else f"FROM query_table({quote_string(table)})"
                 for table in tables
             )
-        replaced = self.replace_readers(sql)
+        replaced = replace(self, view_names=table_names).replace_readers(sql)
         return self.binder.print_query(self.binder.parse_query(replaced)) if replaced != sql else ""
 
     def _evaluate_argument(self, expression: Json) -> Any:

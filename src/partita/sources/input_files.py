@@ -4,7 +4,7 @@ import dataclasses
 import itertools
 import os
 from array import array
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -106,18 +106,12 @@ def match_patterns(
     for pattern, expansion in zip(patterns, expansions, strict=True):
         if not expansion.paths and not allows_empty_pattern:
             raise build_no_match_error(pattern)
-        paths = expansion.paths
-        if expansion.output_directories:
-            paths = [
-                item for path in paths for item in (outputs[path] if path in expansion.output_directories else [path])
-            ]
+        paths = _replace_outputs(expansion.paths, expansion, outputs)
         path_groups.append(paths)
         matches.expanded_paths += paths
         matches.directories += expansion.matched_directories
         if has_directories:
-            matches.name_order += (
-                sorted([*paths, *expansion.matched_directories]) if expansion.matched_directories else paths
-            )
+            matches.name_order += _replace_outputs(list(expansion.name_order), expansion, outputs) or paths
         for parent, listing in expansion.listings.items():
             for name, item in listing.metadata.items():
                 matches.metadata[(parent if parent.startswith("/") else directory + parent) + name] = item
@@ -136,6 +130,13 @@ def match_patterns(
             entry_ids = itertools.chain(0 if path in placeholders else entry_id for path, entry_id in pairs)
         matches.entry_ids = array("Q", entry_ids)
     return matches
+
+
+def _replace_outputs(paths: list[str], expansion: Expansion, outputs: Mapping[str, Iterable[str]]) -> list[str]:
+    """Puts their files in place of the output_directories of expansion."""
+    if not expansion.output_directories:
+        return paths
+    return [item for path in paths for item in (outputs[path] if path in expansion.output_directories else [path])]
 
 
 def check_selected_files(expansion: Expansion, file_format: str, paths: Collection[str]) -> None:

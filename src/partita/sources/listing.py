@@ -75,6 +75,8 @@ class Expansion:
     """By directory."""
     matched_directories: tuple[str, ...] = ()
     """Those that glob() returns besides paths, without a final slash."""
+    name_order: Sequence[str] = ()
+    """If the pattern can match directories, these and paths in the order of glob()."""
 
     def iterate_entry_ids(self, paths: Iterable[str]) -> Iterator[int]:
         """Yields the entry id of each path. It is 0 for a symbolic link, and outside the directories of the matches."""
@@ -210,7 +212,7 @@ def _expand_glob(
         walker.list_directories(directories)
         has_directories = matches_directories(pattern, output_format or "")
         matched_directories = walker.select_matched_directories(directories) if has_directories else []
-        if has_directories and pattern.endswith("/"):
+        if has_directories and GLOB_CHARACTER.search(file_component):  # The pattern ends in a slash.
             directories = []
         outputs = walker.find_output_names(directories, marker_name, output_format) if output_format else {}
         names_by_directory = {
@@ -222,11 +224,10 @@ def _expand_glob(
         for output in _iterate_absent_outputs(directory, entries):
             if _may_match_absent_output(glob, output, has_directories):
                 raise ReplacedInputError(output.path, output.marker_path)
-    path_groups = [[directory + name for name in names] for directory, names in names_by_directory.items()]
-    if path_groups and len(path_groups[0]) == 1:
-        # DuckDB lists directories until it has two files, and sorts all that it has by then.
-        path_groups[:2] = [sorted(itertools.chain(*path_groups[:2]))]
-    paths = list(itertools.chain.from_iterable(path_groups))
+    paths = _order_paths([[directory + name for name in names] for directory, names in names_by_directory.items()])
+    name_order = sorted({*paths, *matched_directories}) if has_directories else []
+    if not pattern.endswith("/"):  # Each directory has one match at most.
+        name_order = _order_paths([[path] for path in sorted(name_order, key=os.path.dirname)])
     marked = tuple(directory for directory, entries in walker.entries.items() if marker_name in entries.file_names)
     unlisted = tuple(directory for directory in partition_parents if directory not in walker.entries)
     logged = [
@@ -249,8 +250,16 @@ def _expand_glob(
         tables,
         omitted_paths=omitted_paths,
         listings=walker.entries,
+        name_order=name_order,
         matched_directories=tuple(path for path in matched_directories if path not in output_directories),
     )
+
+
+def _order_paths(path_groups: list[list[str]]) -> list[str]:
+    """Each group has the files of one directory. DuckDB lists directories until it has two files, and sorts those."""
+    if path_groups and len(path_groups[0]) == 1:
+        path_groups[:2] = [sorted(itertools.chain(*path_groups[:2]))]
+    return list(itertools.chain.from_iterable(path_groups))
 
 
 def _iterate_absent_outputs(directory: str, entries: _DirectoryEntries) -> Iterator[AbsentOutput]:
@@ -348,7 +357,7 @@ class _Walker:
 
     def select_matched_directories(self, parents: Sequence[str]) -> list[str]:
         if self._file_component == RECURSIVE_COMPONENT:
-            return [parent[:-1] for parent in parents if parent and parent not in self._absent_directories]
+            return [parent[:-1] or "." for parent in parents if parent not in self._absent_directories]
         return [path[:-1] for path in self.find_directories(list(parents), self._file_component, must_exist=True)]
 
     def find_output_names(self, parents: Sequence[str], marker_name: str, file_format: str) -> dict[str, list[str]]:

@@ -1,0 +1,58 @@
+# One way to read
+
+**Problem.** Five bugs had one cause: SQL reached a file that Partita had not listed. `glob()` fell back to DuckDB's listing after any
+refusal, and so did a path in double quotes. `histogram('f.parquet', x)` and `json_execute_serialized_sql` were never seen. Each miss was
+silent: no input record, no check for a replaced output, no update in place.
+
+## Enforcement
+
+What DuckDB 2.0.1 does, by experiment:
+
+- `enable_external_access = false` covers opens and globs, and cannot be undone. `allowed_paths` cannot change afterwards.
+  `disabled_filesystems` cannot be undone either.
+- `allowed_paths` took 2.0 s for 100,000 paths.
+- `allowed_directories` turns `x://` into `x:///`, and no URL with a `..` component passes. The URLs of CSV pieces now allow for both.
+- `read_text`, `read_json_objects`, `sniff_csv` and the Parquet metadata functions bind without an open. `read_duckdb` and `read_single_*`
+  do not, and `read_duckdb` also opens a `.wal` file. These four, which the manual never named, are now refused.
+
+| Option | Outcome |
+|---|---|
+| One database, whose `allowed_paths` grow | Impossible, see above. This was the first guess. |
+| Bind again in a new database whenever a variable needs more files | Not built. The k-th of n variables runs n - k + 1 times, and a random choice of files need not converge. |
+| A registered file system for all reads | Not built. It serves only URLs, whose prefix would show in `filename` and `file_name`. |
+| Macros that shadow the table functions | Not built. `system.main.glob` inside a string passes. |
+| **A database without access for binding, and one for each variable over files** | Chosen. Schemas, samples and file checks use a third connection, on which only generated SQL runs. |
+
+A variable's value must then move between databases. Of all columns of `test_all_types()` and 14 further values, a temporary database file
+carried all but `TYPE`, in 19 ms each. The Arrow transport of the exchanges also lacks `VARIANT` and aggregate states, and took 13 ms.
+It was chosen because it needs no writable directory. A variable that only calls `glob()` needs neither.
+
+A session's own connection still has access, because it reads results. It only describes a dataset, which each job binds again.
+
+`partita explain`, five alternating runs on 4 cores at a load average of 90 on 32, in seconds:
+
+| Script | Before | After |
+|---|---|---|
+| One reader | 0.89, 0.67, 0.68, 0.85, 0.99 | 0.72, 0.69, 0.71, 1.04, 1.03 |
+| One variable over a file, which now imports PyArrow | 0.85, 0.88, 1.12, 1.22, 1.46 | 1.17, 1.44, 1.19, 1.65, 1.81 |
+
+## The checks of `glob()`
+
+Refusing all that a reader refuses would hit `glob('out/*')`, which matches `_manifest.json`, and any script that filters the names. So a
+check that concerns an omission applies at once: a replaced output, a missing file of a manifest, a dangling link. A check of a surplus
+file applies when a reader is given that path. Only the path connects the two, so a literal that equals such a match is refused too.
+
+## Absent outputs
+
+The listing and the test for an update in place both matched a glob against one invented file name. They now ask whether the glob and the
+set of all names of an output intersect (`sources/output_names.py`). "Any name below the output" would have been simpler, but then
+`lake/*/*.csv` needs a job id to overwrite the Parquet output `lake/out`.
+
+## The job's own output
+
+A directory is identified by its device and inode number, and an absent one by its nearest existing ancestor and the remaining names. Each
+MooseFS or NFS mount has its own device number, so there the mount's source replaces it. The inode number alone would make the roots of all
+ext4 disks equal. A data file is also recognized by the commit id in its name, so a copy of the current commit counts too.
+Identifying 10,000 local directories took 0.4 s, which a table's `--overwrite` now pays as well.
+
+Not recognized: an output that does not exist yet, through a mount that names the same file service by another source.
