@@ -65,9 +65,8 @@ def refuse_denied_paths() -> Iterator[None]:
     except PlanningError as error:
         if match := _DENIED_PATH.search(str(error)):
             raise UnsupportedQueryError(
-                f"Reading {match[1]} without listing it",
-                "Partita lists only constant paths. It lists none for a table function such as read_blob, read_text or "
-                "glob outside SET VARIABLE, or for SET VARIABLE from a view or a macro",
+                f"Reading {match[1]} without listing it, as with read_blob, read_text or glob outside SET VARIABLE,",
+                "Partita lists only constant paths, and none for SET VARIABLE from a view or a macro",
                 "call a reader such as read_parquet, or parse each file with a Python generator: "
                 "Session.read_files(glob, generator, schema)",
             ) from error

@@ -57,7 +57,7 @@ class Matches:
     directories: list[str] = field(default_factory=list)
     """The directories among the result of glob(), as it spells them."""
     name_order: list[str] = field(default_factory=list, compare=False)
-    """If there are directories, these and expanded_paths in the order of that result."""
+    """If a pattern can match directories, these and expanded_paths in the order of that result."""
     unchecked_globs: list[Expansion] = field(default_factory=list, compare=False)
     """Those of ANY_FORMAT. The script may filter their paths, so check_selected_files checks what a reader receives."""
 
@@ -102,7 +102,7 @@ def match_patterns(
     outputs = expand_matched_outputs(expansions, output_path)
     for output in outputs.values():
         matches.committed_by_path |= output
-    path_groups, has_directories = [], any(expansion.matched_directories for expansion in expansions)
+    path_groups, has_directories = [], any(expansion.name_order for expansion in expansions)
     for pattern, expansion in zip(patterns, expansions, strict=True):
         if not expansion.paths and not allows_empty_pattern:
             raise build_no_match_error(pattern)
