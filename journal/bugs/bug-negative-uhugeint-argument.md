@@ -6,7 +6,7 @@
 
 **Cause.** DuckDB exports the type as a signed decimal.
 
-**Fix.** Such a value fails the job, like an interval that Arrow cannot hold. DuckDB cannot import a wider decimal, so `map_batches` could not return
+**Fix.** Such a value, and a `TIMETZ` whose offset the export would drop, fails the job, like an interval that Arrow cannot hold. DuckDB cannot import a wider decimal, so `map_batches` could not return
 one. `to_arrow` still returns DuckDB's own export.
 
 **Test.** `test_arrow_function_receives_a_uhugeint_unchanged_or_fails` in `tests/api/test_function_results.py`.

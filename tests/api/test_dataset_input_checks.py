@@ -33,3 +33,10 @@ def test_to_arrow_does_not_return_json_quotes_as_text(session, tmp_path):
     (tmp_path / "titles.jsonl").write_text('{"title": "Home"}\n{"title": 404}\n')
     with pytest.raises(partita.JobFailedError, match="would keep its quotes"):
         session.read_json(tmp_path / "titles.jsonl").to_arrow()
+
+
+def test_write_delta_skips_a_bad_file(session, tmp_path):
+    pq.write_table(pa.table({"url": ["a"]}), tmp_path / "a.parquet")
+    (tmp_path / "b.parquet").write_text("damaged")
+    job = session.read_parquet(tmp_path / "*.parquet").write_delta(tmp_path / "table", max_bad_files=1)
+    assert job.get_status().output_row_count == 1

@@ -549,3 +549,9 @@ def test_arrow_function_receives_a_uhugeint_unchanged_or_fails(session):
     assert session.sql(query, number=2**127 - 1).to_arrow()[0].to_pylist() == [str(2**127 - 1)]
     with pytest.raises(partita.JobFailedError, match=f"cannot receive the value {2**127}"):
         session.sql(query, number=2**127).to_arrow()
+
+
+def test_arrow_function_does_not_receive_a_time_without_its_offset(session):
+    session.create_function("identity", lambda times: times, ["TIMETZ"], "TIMETZ", kind="arrow")
+    with pytest.raises(partita.JobFailedError, match=r"cannot receive the value 12:00:00\+05"):
+        session.sql("SELECT identity(('12:00:0' || range || '+05')::TIMETZ) FROM range(1)").to_arrow()

@@ -185,13 +185,14 @@ class Dataset:
         priority: int = 0,
         resume: bool = False,
         force: bool = False,
+        max_bad_files: int = 0,
         **options: SqlValue,
     ) -> Job:
         """Like write_parquet, for a version of the Delta table at path. overwrite reuses the rows that it can."""
         fields = {"job_id": job_id, "overwrite": overwrite, "priority": priority, "resume": resume, "force": force}
         table = TableOptions(append, full_refresh, purge_deleted, max_deleted_rows)
         request = self.context.build_request({os.fspath(path): self}, options, table=table)
-        return self.context.submit_request(request, wait, fields)
+        return self.context.submit_request(request, wait, fields | {"max_bad_files": max_bad_files})
 
     def count(self) -> int:
         return int(self.select("count(*)").fetch_result(lambda relation: relation.fetchall()[0][0]))

@@ -113,6 +113,13 @@ class Job:
         elif self._client is not None:
             self._client.close()
 
+    def close_if_finished(self) -> bool:
+        """Returns whether the job is closed. Until then, a local job holds its output path and its cluster."""
+        if self._client is not None:
+            with contextlib.suppress(PartitaError):  # wait reports it.
+                self.get_status()
+        return self._client is None
+
     def _wait_for_outcome(self, timeout_seconds: float, on_progress: Callable[[JobStatus], None]) -> JobStatus:
         if (status := self._get_known_outcome()) is None:
             status = (self._local_run or self._require_client()).wait(on_progress, timeout_seconds=timeout_seconds)
@@ -176,6 +183,7 @@ class JobLauncher:
             if not (will_wait or isinstance(result, JobStatus)):
                 result.job.check_may_detach()
             return Job(result if isinstance(result, JobStatus) else result.job)
+        self._local_jobs = [job for job in self._local_jobs if not job.close_if_finished()]
         run = LocalRun(self._idle_cluster or LocalCluster(self._target))
         self._idle_cluster = None
         try:

@@ -38,6 +38,7 @@ _SCALAR_CONDITIONS = {
 """By type id, the condition under which DuckDB changes the value {0}."""
 _ARROW_CONDITIONS = {
     "interval": f"abs(hour({{0}})) > {2**63 // (3600 * 10**9)}",
+    "time with time zone": "timezone({0}) <> 0",
     "uhugeint": f"{{0}} >= '{2**127}'::UHUGEINT",
 }
 """arrow_arguments.py detects an overflow within the last hour of the range."""
@@ -46,8 +47,8 @@ _SCALAR_REMEDY = (
     "parameter as VARCHAR and cast the argument, or use kind='arrow'."
 )
 _ARROW_REMEDY = (
-    "Arrow cannot hold an INTERVAL whose time part exceeds 292 years, or a UHUGEINT of 2**127 or more. "
-    "Cast it to VARCHAR first."
+    "Arrow cannot hold an INTERVAL whose time part exceeds 292 years, the offset of a TIMETZ, or a UHUGEINT of 2**127 "
+    "or more. Cast it to VARCHAR first."
 )
 
 
