@@ -11,7 +11,7 @@ import partita
 from partita.udf.capture import capture_code
 from tests.api.test_local_modules import LAZY_WORDS
 from tests.support.cluster import Cluster
-from tests.support.stored_functions import ProgramError, evaluate_on_worker, run_python, write_files
+from tests.support.stored_functions import evaluate_on_worker, run_python, write_files
 
 INSTALLED_MODULE = """
 import helper
@@ -56,9 +56,8 @@ def test_nested_function_uses_the_variables_of_its_module(tmp_path, body, expect
     assert evaluate_nested_function(tmp_path, body, "words.CACHE['limit'] = 5") == str(expected)
 
 
-def test_nested_function_that_reads_an_indirectly_assigned_variable_is_refused(tmp_path):
-    with pytest.raises(ProgramError, match=r"has changed words\.LIMIT, a variable of an installed module"):
-        evaluate_nested_function(tmp_path, "return LIMIT", "setattr(words, 'LIMIT', 5)")
+def test_indirectly_assigned_variable_that_a_nested_function_reads_is_sent(tmp_path):
+    assert evaluate_nested_function(tmp_path, "return LIMIT", "setattr(words, 'LIMIT', 5)") == "5"
 
 
 @pytest.mark.parametrize(("module", "name"), [("random", "random"), ("random", "gauss"), ("numpy.random", "rand")])
@@ -86,7 +85,7 @@ def load_model(): return MODELS.setdefault("model", Option("model"))
         ("", "[list_options()[0] is UNSET, list_options()[1] is DEFAULT]", [True, True]),
         ("PARENT = DEFAULT.parent", "list_options()[2] is PARENT", True),
         ("EMPTY = Option.EMPTY", "list_options()[4] is EMPTY", True),
-        ("MODEL = load_model()", "MODEL.name, len(options.load_model.__globals__['MODELS'])", ("model", 0)),
+        ("MODEL = load_model()", "MODEL.name, load_model() is MODEL", ("model", True)),
         ("DEFAULT.name = 'changed'", "DEFAULT.name, list_options()[1] is DEFAULT", ("changed", True)),
         ("STOP_WORDS.add('a')", "sorted(STOP_WORDS), list_options()[3] is STOP_WORDS", (["a", "the"], True)),
         ("DEFAULT.rules['words'].append('spam')", "DEFAULT.rules['words']", ["spam"]),
@@ -197,7 +196,7 @@ def test_job_cannot_mix_versions_of_a_package_that_the_submitter_lacks(tmp_path)
             cluster.start_worker(environment={"PYTHONPATH": str(tmp_path / "2" / "site-packages")})
             job.resume()
             with pytest.raises(
-                partita.JobFailedError, match=r'"text-scorer": "1".*but a worker has.*"text-scorer": "2"'
+                partita.JobFailedError, match=r'"text-scorer": "1, .*but a worker has.*"text-scorer": "2, '
             ):
                 job.wait()
 

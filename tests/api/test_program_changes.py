@@ -240,11 +240,11 @@ def test_setting_that_only_its_package_reads_is_sent(tmp_path, statement, expect
 
 @pytest.mark.parametrize("function", ["lambda: package.get_settings()", "package.get_settings", "call"])
 @pytest.mark.parametrize("target", ["", "result = "])
-def test_variable_that_a_function_of_a_package_has_assigned_is_refused(tmp_path, function, target):
+def test_variable_that_a_function_of_a_package_has_assigned_is_sent(tmp_path, function, target):
     definitions = f"import package\n{target}package.set_languages(['en'])\n"
-    definitions += "def call(): import package; package.get_settings()"
-    with pytest.raises(ProgramError, match=r"has changed package\._languages"):
-        evaluate_on_worker(tmp_path, {"site-packages/package.py": PACKAGE}, definitions, function)
+    definitions += "def call(): import package; return package.get_settings()"
+    result = evaluate_on_worker(tmp_path, {"site-packages/package.py": PACKAGE}, definitions, function)
+    assert result == repr((1, [], None, ["en"]))
 
 
 @pytest.mark.parametrize(
@@ -266,9 +266,9 @@ def test_setting_of_numpy_or_the_standard_library_is_sent(tmp_path, statements, 
 
 
 @pytest.mark.parametrize("call", ["mimetypes.add_type('a/b', '.c')", "list(map(mimetypes.add_type, ['a/b'], ['.c']))"])
-def test_variable_that_a_standard_function_has_assigned_is_refused(tmp_path, call):
-    with pytest.raises(ProgramError, match=r"has changed mimetypes\._db"):
-        store_function(tmp_path, {}, f"import mimetypes; {call}", "mimetypes.guess_type")
+def test_variable_that_a_standard_function_has_assigned_is_sent(tmp_path, call):
+    result = evaluate_on_worker(tmp_path, {}, f"import mimetypes; {call}", "lambda: mimetypes.guess_type('name.c')")
+    assert result == repr(("a/b", None))
 
 
 def test_seeding_the_global_generator_of_a_package_is_not_refused(tmp_path):

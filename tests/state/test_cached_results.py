@@ -3,12 +3,14 @@
 import os
 import random
 import shutil
+from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
 
 import pyarrow
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from partita.model.errors import PermanentTaskError
 from partita.model.table import TableOptions
@@ -163,6 +165,18 @@ def test_key_has_the_submitter_and_the_package_versions(scorer, monkeypatch):
     monkeypatch.setattr(call_caches, "os", SimpleNamespace(getuid=lambda: os.getuid() + 1))
     scorer.run_query(SCORES)
     assert len(scorer.arguments) == 120
+
+
+def test_key_has_the_settings(scorer, tmp_path):
+    """The call has the same argument in both jobs, and its constant list is formatted in the job's time zone."""
+    value = "[score(item::VARCHAR || id) FOR item IN [to_timestamp(id - id)]]"
+    request = scorer.build_request(f"SELECT {value} FROM {{pages}}", tmp_path / "scores")
+    for zone, hour in (("UTC", "00"), ("Asia/Tokyo", "09")):
+        scorer.corpus.cluster.run_request(replace(request, script=f"SET TimeZone = '{zone}'; {request.script}"))
+        actual = scorer.corpus.connection.sql(f"FROM '{tmp_path}/scores/*.parquet'").fetchall()
+        ids = scorer.corpus.connection.sql(scorer.corpus.format_query("SELECT id FROM {pages}")).fetchall()
+        expected = [sum(f"1970-01-01 {hour}:00:00+{hour}{page_id}".encode()) % 101 or None for (page_id,) in ids]
+        assert Counter(scores[0] for (scores,) in actual) == Counter(expected)
 
 
 def test_error_that_becomes_another_value_is_not_cached(scorer):

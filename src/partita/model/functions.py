@@ -69,12 +69,14 @@ class PythonFunction(Record, frozen=True):
     """The most rows in one call of an Arrow function. 0 for MAX_BATCH_SIZE."""
     is_cached: bool = False
     """Its results are kept in retained state, by the digest of their arguments."""
+    variable_digests: dict[str, str] = {}
+    """For messages: those of the sent variables of modules that code_digest covers, by qualified name."""
 
     @property
     def identity(self) -> str:
         """Equal if two submissions belong to the same job."""
         files = tuple(FunctionFile(*item) for item in sorted((file.name, file.content_hash) for file in self.files))
-        portable = replace(self, code=b"" if self.code_digest else self.code, files=files)
+        portable = replace(self, code=b"" if self.code_digest else self.code, files=files, variable_digests={})
         return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(portable))
 
     @property

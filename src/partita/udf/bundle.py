@@ -1,5 +1,6 @@
 """Loads a stored function: imports its modules, checks their variables, and applies the program's changes."""
 
+import abc
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, Literal
@@ -28,12 +29,14 @@ class Bundle:
     """The program's other local modules."""
     installed_keys: tuple[VariableKey, ...]
     """The variables of installed modules that the function reaches."""
-    data_digests: dict[VariableKey, str]
+    configured_keys: frozenset[VariableKey]
+    """The part of installed_keys that a local module changes at import. They are checked like its own variables."""
+    digests: dict[VariableKey, str]
     """Of the variables that an import reproduces."""
     constants: dict[VariableKey, bytes]
     """The pickles of the small ones among them."""
     payload: bytes
-    """The pickle of the function, and of an Update for each other variable."""
+    """The pickle of the function, of an Update for each other variable, and of the virtual subclasses to register."""
     has_hash_methods: bool
     """Whether a class in payload defines __hash__."""
     class_holders: frozenset[VariableKey]
@@ -74,7 +77,9 @@ def load_bundle(fields: Mapping[str, Any]) -> object:
             raise _build_difference_error(key)
         return descriptions[key].objects[index]
 
-    function, updates = load_code(bundle.payload, bundle.has_hash_methods, resolve_reference)
+    function, updates, registrations = load_code(bundle.payload, bundle.has_hash_methods, resolve_reference)
+    for base, cls in registrations:
+        abc.ABCMeta.register(base, cls)
     for key, update in updates.items():
         if key not in kept_keys:
             _apply_update(key, update)
@@ -93,8 +98,8 @@ def _restore_constants(bundle: Bundle, kept_keys: set[VariableKey]) -> None:
     for _ in range(_MAX_RESTORE_ROUND_COUNT):
         hasher, keys = StateHasher(bundle.list_variables()), []
         for key in bundle.constants:
-            digest = hasher.describe_variable(key).data_digest if key in hasher.variables else None
-            if key not in kept_keys and digest != bundle.data_digests[key]:
+            digest = hasher.describe_variable(key).digest if key in hasher.variables else None
+            if key not in kept_keys and digest != bundle.digests[key]:
                 keys.append(key)
         for key in keys:
             restore_constant(key, bundle.constants[key], hasher.variables.get(key))
@@ -105,13 +110,13 @@ def _restore_constants(bundle: Bundle, kept_keys: set[VariableKey]) -> None:
 def _check_variables(bundle: Bundle, kept_keys: set[VariableKey], path_prefix: str) -> dict[VariableKey, Description]:
     """Returns the descriptions that equal the submitter's. Raises if a local module has another value."""
     hasher, descriptions = StateHasher(bundle.list_variables(), path_prefix=path_prefix), {}
-    for key, expected in bundle.data_digests.items():
+    for key, expected in bundle.digests.items():
         description = _loaded_variables.get(key) if key in kept_keys else None
-        if (description is None or description.data_digest != expected) and key in hasher.variables:
+        if (description is None or description.digest != expected) and key in hasher.variables:
             description = hasher.describe_variable(key)
-        if description and description.data_digest == expected:
+        if description and description.digest == expected:
             descriptions[key] = description
-        elif key not in kept_keys and key not in bundle.installed_keys:
+        elif key not in kept_keys and (key not in bundle.installed_keys or key in bundle.configured_keys):
             raise _build_difference_error(key)
     return descriptions
 

@@ -1,10 +1,13 @@
 """Captures a function with the state that it reaches, and proves in a fresh process that a worker restores both."""
 
 import dataclasses
+import functools
 import pickle
 import sys
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -20,9 +23,11 @@ from partita.udf.child_process import ChildProcess
 from partita.udf.code_pickle import Reference, pickle_value
 from partita.udf.constants import pickle_constants
 from partita.udf.dependencies import Dependencies, hash_source, list_modules_in_pickles
-from partita.udf.fresh_process import CACHE_SUBJECT, Comparison
+from partita.udf.fresh_process import CACHE_SUBJECT, Comparison, OpenedFiles
+from partita.udf.library_changes import Baseline, LibraryChanges, find_changes, is_cache_name
+from partita.udf.library_digests import LibraryDigests, hash_loaded_modules, list_compared_modules
 from partita.udf.modules import get_importable_name, list_loaded_modules
-from partita.udf.native_files import ImportInputs, hash_environment
+from partita.udf.native_files import hash_environment, hash_file
 from partita.udf.native_settings import (
     check_native_settings,
     check_setter_methods,
@@ -35,9 +40,10 @@ from partita.udf.native_state import (
     check_import_inputs,
     check_native_uses,
     check_unchanged_files,
+    check_updated_inputs,
     has_used_cache,
 )
-from partita.udf.packages import find_package_versions, list_missing_modules
+from partita.udf.packages import find_package_versions, hash_builds, list_missing_modules
 from partita.udf.sources import SourceTree
 from partita.udf.state_digest import StateHasher, list_all_classes
 from partita.udf.variables import VariableKey, extract_content, format_shape, list_cell_contents
@@ -55,6 +61,10 @@ class CapturedCode:
     """Equal in every run of an unchanged program."""
     package_versions: dict[str, str]
     missing_modules: tuple[str, ...]
+    variable_digests: dict[str, str]
+    """Of the variables that digest covers because they differ from a plain import."""
+    library_variables: tuple[str, ...]
+    """Those among them that the program has changed in installed modules."""
 
 
 @dataclass(frozen=True)
@@ -64,29 +74,93 @@ class _FreshImport:
     further_names: set[str]
     copied_keys: set[VariableKey]
     """The variables of installed modules that hold an object of the program instead of the module's own."""
-    data_files: dict[str, bytes]
-    native_files: dict[str, str]
-    inputs: ImportInputs
+    files: OpenedFiles
     variables: dict[VariableKey, tuple[str, str]]
+    package_names: set[str]
+    lazy_files: dict[str, OpenedFiles] = dataclasses.field(default_factory=dict)
+    """By the name of a module that the program has not imported. Complete once the function has been verified."""
+
+    def is_current(self) -> bool:
+        """Whether a new import would open the same files. No variable of the program holds their content."""
+        return not self.lazy_files and all(hash_file(path) == value for path, value in self.files.native_files.items())
+
+
+class _UnsentCacheError(Exception):
+    """The function was refused with the caches of installed modules, which workers can fill themselves."""
 
 
 _verified_imports: OrderedDict[str, _FreshImport] = OrderedDict()
 """By the digest of the program's state. Each action of a session captures its functions again."""
+_baselines: OrderedDict[str, Baseline] = OrderedDict()
+"""By the digest of the program's state without its changes to installed modules."""
 
 
 def capture_code(function: object, file_paths: Sequence[Path] = ()) -> CapturedCode:
     """Raises UsageError unless a worker can restore function. file_paths are the files that it may unpickle."""
     try:
         with ChildProcess(is_silent=True) as process:
-            return _capture_code(function, list_modules_in_pickles(file_paths), process)
+            capture = functools.partial(_capture_code, function, list_modules_in_pickles(file_paths), process)
+            with suppress(_UnsentCacheError):
+                return capture(sends_caches=True)
+            process.stop()
+            return capture(sends_caches=False)
     except Exception as error:  # A module's top level and an object's __reduce__ may raise anything.
         raise UsageError(f"the function cannot be sent to workers: {error}") from error
 
 
-def _capture_code(function: object, root_names: set[str], process: ChildProcess) -> CapturedCode:
-    dependencies = Dependencies(function, root_names)
+def _capture_code(function: object, root_names: set[str], process: ChildProcess, *, sends_caches: bool) -> CapturedCode:
+    dependencies = Dependencies(function, root_names, LibraryChanges())
     if subclass_modules := _list_subclass_modules(dependencies):
-        dependencies = Dependencies(function, root_names := root_names | subclass_modules)
+        dependencies = Dependencies(function, root_names := root_names | subclass_modules, LibraryChanges())
+    state_digest, program, fresh = _check_state(dependencies), LibraryDigests(), None
+    if (baseline := _baselines.get(state_digest)) is None:
+        baseline = Baseline(dependencies.list_installed_modules(), dependencies.list_packages())
+        with ThreadPoolExecutor() as pool:
+            pristine_import = pool.submit(baseline.hash_pristine_modules, baseline.package_names)
+            dependencies, fresh = _import_in_process(function, root_names, dependencies, process)
+            imported_names = baseline.package_names | fresh.package_names
+            if has_modules := bool(dependencies.build_tree().loaded_names):
+                step = functools.partial(hash_loaded_modules, list_compared_modules(), imported_names)
+                hashing = pool.submit(_call_step, process, "reading its packages", step)
+            program.add_modules(list_compared_modules(imported_names))
+            baseline.configured = hashing.result() if has_modules else baseline.configured
+            pristine_import.result()
+        baseline.package_names |= fresh.package_names | dependencies.list_packages()
+        _store_entry(_baselines, state_digest, baseline)
+    package_names: set[str] | None = None
+    new_names, changes = baseline.package_names | baseline.pristine.package_names, dependencies.changes
+    try:
+        while package_names != new_names:  # The value of a changed variable may need further packages.
+            baseline.hash_pristine_modules(package_names := new_names)
+            program.add_modules(list_compared_modules(package_names))
+            descriptions = dependencies.function, *dependencies.descriptions.values()
+            objects = [item for description in descriptions for item in description.objects]
+            changes = find_changes(baseline, program, dependencies.uses.other_uses, objects, sends_caches=sends_caches)
+            if changes != dependencies.changes:
+                process.stop()
+                state_digest = _check_state(dependencies := Dependencies(function, root_names, changes))
+                dependencies, fresh = _find_import(function, root_names, dependencies, state_digest, process)
+                new_names = package_names | dependencies.list_packages()
+        if fresh is None:
+            dependencies, fresh = _find_import(function, root_names, dependencies, state_digest, process)
+        is_verified = fresh is _verified_imports.get(state_digest)
+        captured = _build_code(function, dependencies, fresh, None if is_verified else process)
+    except UsageError as error:
+        if sends_caches and any(map(is_cache_name, changes.changed_keys)):
+            raise _UnsentCacheError from error
+        raise
+    _store_entry(_verified_imports, state_digest, fresh)
+    return captured
+
+
+def _store_entry(cache: OrderedDict[str, _Result], state_digest: str, value: _Result) -> None:
+    cache[state_digest] = value
+    if len(cache) > _MAX_VERIFIED_COUNT:
+        cache.popitem(last=False)
+
+
+def _check_state(dependencies: Dependencies) -> str:
+    """Returns the digest of the program's state."""
     _check_code(dependencies)
     wrappers = list_wrappers(dependencies.list_used_descriptions())
     hasher = StateHasher(dependencies.hasher.variables, is_exact=has_used_cache(dependencies))
@@ -95,17 +169,19 @@ def _capture_code(function: object, root_names: set[str], process: ChildProcess)
     check_setter_methods(dependencies.uses, objects, dependencies.function.objects)
     native_values = read_native_paths(list_native_paths(dependencies.uses), objects)
     context = dependencies.build_tree(), hash_results(hasher, wrappers, map_cached_calls(wrappers)), native_values
-    state_digest = _hash_state(dependencies, dependencies.descriptions, repr(context))
-    if fresh := _verified_imports.get(state_digest):
-        if fresh.further_names or fresh.copied_keys:
-            dependencies = Dependencies(function, root_names | fresh.further_names, fresh.copied_keys)
-        return _build_code(function, dependencies, fresh, None)
-    dependencies, fresh = _import_in_process(function, root_names, dependencies, process)
-    captured = _build_code(function, dependencies, fresh, process)
-    _verified_imports[state_digest] = fresh
-    if len(_verified_imports) > _MAX_VERIFIED_COUNT:
-        _verified_imports.popitem(last=False)
-    return captured
+    return _hash_state(dependencies, dependencies.descriptions, repr(context))
+
+
+def _find_import(
+    function: object, root_names: set[str], dependencies: Dependencies, state_digest: str, process: ChildProcess
+) -> tuple[Dependencies, _FreshImport]:
+    """As _import_in_process, which it calls unless state_digest has been verified."""
+    if (fresh := _verified_imports.get(state_digest)) is None or not fresh.is_current():
+        _verified_imports.pop(state_digest, None)
+        return _import_in_process(function, root_names, dependencies, process)
+    if fresh.further_names or fresh.copied_keys:
+        dependencies = Dependencies(function, root_names | fresh.further_names, dependencies.changes, fresh.copied_keys)
+    return dependencies, fresh
 
 
 def _import_in_process(
@@ -116,22 +192,21 @@ def _import_in_process(
     while True:
         tree, keys = dependencies.build_tree(), sorted(dependencies.installed_keys)
         pickled_names = list(list_loaded_modules("pickled"))
-        has_native_state = any(
-            item.has_native_state for key, item in dependencies.descriptions.items() if key not in keys
-        )
+        has_native_state = _has_native_state(dependencies)
         options = tree, pickled_names, keys, has_native_state
         result = _call_step(process, "importing its modules", fresh_process.import_tree, *options)
         if result.further_names <= further_names:
             break
         further_names |= result.further_names
-        dependencies = Dependencies(function, root_names | further_names)
+        dependencies = Dependencies(function, root_names | further_names, dependencies.changes)
         process.stop()
     variables, required_keys = dependencies.hasher.variables, dependencies.hasher.references.required_keys
-    missing_keys = {key for key in keys if result.installed_shapes.get(key) != format_shape(variables[key])}
+    missing_keys = {key for key in keys if result.installed_shapes.get(key) != format_shape(variables.get(key))}
     copied_keys, stale_keys = set[VariableKey](), missing_keys - required_keys
     while True:
         if stale_keys:
-            dependencies = Dependencies(function, root_names | further_names, copied_keys := copied_keys | stale_keys)
+            copied_keys |= stale_keys
+            dependencies = Dependencies(function, root_names | further_names, dependencies.changes, copied_keys)
         arguments = tree.loaded_names, dependencies.installed_keys
         digests = _call_step(process, "reading its modules", fresh_process.describe_variables, *arguments)
         # A holder that has changed is a cache or registry, to which the program has added the object.
@@ -139,8 +214,16 @@ def _import_in_process(
         if not (stale_keys := {key for key, digest in holders.items() if digest != digests.get(key, ("",))[0]}):
             break
     _check_code(dependencies)
-    return dependencies, _FreshImport(
-        further_names, copied_keys, result.data_files, result.native_files, result.inputs, digests
+    return dependencies, _FreshImport(further_names, copied_keys, result.files, digests, result.package_names)
+
+
+def _has_native_state(dependencies: Dependencies) -> bool:
+    """Whether the import may read files or environment variables into a value that no variable's digest covers."""
+    used = dependencies.list_used_descriptions()
+    return (
+        any(dependencies.descriptions[key].has_native_state for key in dependencies.list_imported_keys())
+        or any(cls.__module__ == "sqlite3" for description in used for cls in description.classes)
+        or any(wrapper.cache_info().currsize for wrapper in list_wrappers(used))
     )
 
 
@@ -155,7 +238,8 @@ def _build_code(
     function: object, dependencies: Dependencies, fresh: _FreshImport, process: ChildProcess | None
 ) -> CapturedCode:
     """Without process, the same state has been verified before."""
-    tree = dataclasses.replace(dependencies.build_tree(), data_files=fresh.data_files, native_files=fresh.native_files)
+    data_files, native_files = fresh.files.data_files, fresh.files.native_files
+    tree = dataclasses.replace(dependencies.build_tree(), data_files=data_files, native_files=native_files)
     updates = _list_updates(dependencies, fresh.variables)
     check_native_uses(dependencies, updates.keys())
     if native_keys := dependencies.list_native_keys() - updates.keys():
@@ -163,11 +247,14 @@ def _build_code(
             source.path for name, source in tree.modules.items() if source.path and name in tree.loaded_names
         ]
         check_unchanged_files(min(native_keys), [*source_paths, *tree.data_files, *tree.native_files])
-        check_import_inputs(min(native_keys), fresh.inputs)
-        check_clock_readings(dependencies, native_keys, fresh.inputs)
-        tree = dataclasses.replace(tree, environment=hash_environment(fresh.inputs.variable_names))
+        check_import_inputs(min(native_keys), fresh.files.inputs)
+        check_clock_readings(dependencies, native_keys, fresh.files.inputs)
+        check_updated_inputs(dependencies, native_keys, fresh.files.inputs, updates.keys())
+    loader_names = {getattr(item, "__qualname__", "") for item in list_wrappers(dependencies.list_used_descriptions())}
+    readers = fresh.files.inputs.variable_readers
+    variable_names = [name for name in readers if native_keys or readers[name] & loader_names]
+    tree = dataclasses.replace(tree, environment=hash_environment(variable_names))
     bundle, references = _build_bundle(function, dependencies, tree, updates)
-    code = pickle.dumps(bundle, pickle.HIGHEST_PROTOCOL)
     omitted_keys = frozenset(key for key, (action, _) in updates.items() if action == "delete")
     if process:
         calls = map_cached_calls(list_wrappers(dependencies.list_used_descriptions()))
@@ -181,17 +268,38 @@ def _build_code(
             base_names=_list_base_names(dependencies),
             native_paths=list_native_paths(dependencies.uses),
         )
-        _compare_loaded_code(function, code, comparison, process)
+        _compare_loaded_code(function, pickle.dumps(bundle, pickle.HIGHEST_PROTOCOL), comparison, process)
+        if lazy_names := dependencies.list_lazy_modules():
+            step = fresh_process.import_lazy_modules
+            fresh.lazy_files.update(_call_step(process, "importing its modules", step, tree, lazy_names))
+    tree = dataclasses.replace(
+        tree,
+        data_files=data_files
+        | {path: data for item in fresh.lazy_files.values() for path, data in item.data_files.items()},
+        lazy_native_files={name: item.native_files for name, item in sorted(fresh.lazy_files.items())},
+    )
+    code = pickle.dumps(dataclasses.replace(bundle, tree=tree), pickle.HIGHEST_PROTOCOL)
     # An unchanged variable of an installed module is covered by the package's version.
-    hashed_keys = dependencies.list_readable_keys() - (dependencies.installed_keys - updates.keys()) - omitted_keys
+    default_keys = dependencies.installed_keys - updates.keys() - dependencies.changes.configured_keys
+    hashed_keys = dependencies.list_readable_keys() - default_keys - omitted_keys
+    deleted_keys = sorted(omitted_keys & dependencies.installed_keys)
     sources = [(name, hash_source(source.text)) for name, source in tree.modules.items()]
     files = [(Path(path).name, xxhash.xxh3_128_hexdigest(content)) for path, content in tree.data_files.items()]
-    files += [(Path(path).name, content_hash) for path, content_hash in tree.native_files.items()]
-    digest = _hash_state(
-        dependencies, hashed_keys, repr((sources, sorted(files), tree.environment, sorted(references, key=str)))
-    )
+    for content_hashes in (native_files, *tree.lazy_native_files.values()):
+        files += [(Path(path).name, content_hash) for path, content_hash in content_hashes.items()]
     external_names = {name for name in dependencies.external_names if name.partition(".")[0] not in tree.modules}
-    return CapturedCode(code, digest, find_package_versions(external_names), list_missing_modules(external_names))
+    versions = find_package_versions(external_names)
+    context = sources, sorted(files), tree.environment, tree.initializers, deleted_keys, sorted(references, key=str)
+    digest = _hash_state(dependencies, hashed_keys, repr((context, hash_builds(versions))))
+    sent_keys = sorted(hashed_keys & dependencies.descriptions.keys() & {*updates, *bundle.configured_keys})
+    return CapturedCode(
+        code,
+        digest,
+        versions,
+        list_missing_modules(external_names),
+        {str(key): dependencies.descriptions[key].digest for key in sent_keys},
+        tuple(str(key) for key in sent_keys if key in dependencies.changes.changed_keys),
+    )
 
 
 def _compare_loaded_code(function: object, code: bytes, comparison: Comparison, process: ChildProcess) -> None:
@@ -225,11 +333,6 @@ def _list_updates(
         for key in sorted(changed_keys):
             value, shape = hasher.variables[key], hasher.get_shape(key)
             content = extract_content(value) if shape and shape == fresh.get(key, ("", ""))[1] else None
-            if content is None and key in dependencies.installed_keys - dependencies.assigned_keys:
-                raise UsageError(
-                    f"the program has changed {key}, a variable of an installed module. "
-                    "Change it in the function, or at the top level of a local module that the function uses."
-                )
             updates[key] = ("assign", value) if content is None else ("replace_content", content)
         # Whatever refers to an assigned variable would keep the object of the fresh import.
         assigned_keys = {key for key in changed_keys if updates[key][0] == "assign"}
@@ -259,19 +362,26 @@ def _build_bundle(
     for key in updates.keys() & descriptions.keys() - dependencies.used_keys - dependencies.installed_keys:
         if not _can_pickle(updates[key], references, copied_ids):
             updates[key] = ("delete", None)
+    content = function, updates, dependencies.changes.registrations
     try:
-        payload, has_hash_methods, used_references = pickle_value((function, updates), references, copied_ids)
+        payload, has_hash_methods, used_references = pickle_value(content, references, copied_ids)
     except Exception as error:
         subject = next((key for key in updates if not _can_pickle(updates[key], references, copied_ids)), None)
         cause = f"{subject} differs from its value after an import, and {error}" if subject else error
-        raise UsageError(f"{cause}. Create connections, locks and models in a functools.cache loader.") from error
+        remedy = (
+            "Make that change at the top level of a local module that the function uses."
+            if subject in dependencies.installed_keys
+            else "Create connections, locks and models in a functools.cache loader."
+        )
+        raise UsageError(f"{cause}. {remedy}") from error
     class_ids = {id(item) for item in dependencies.function.objects if isinstance(item, type)} - references.keys()
     bundle = Bundle(
         tree,
         tuple((list_loaded_modules("shipped") | list_loaded_modules("pickled")).keys() - tree.modules.keys()),
         tuple(sorted(dependencies.installed_keys)),
-        {key: item.data_digest for key, item in unchanged.items()},
-        pickle_constants(hasher, unchanged.keys() - dependencies.installed_keys),
+        dependencies.changes.configured_keys,
+        {key: item.digest for key, item in unchanged.items()},
+        pickle_constants(hasher, unchanged.keys() & dependencies.list_imported_keys()),
         payload,
         has_hash_methods,
         frozenset(key for key in updates.keys() & descriptions if class_ids & set(map(id, descriptions[key].objects))),

@@ -1,4 +1,4 @@
-"""Runs functions in a new interpreter that has the hash seed of an executor."""
+"""Runs functions in a new interpreter that by default has the hash seed of an executor."""
 
 import os
 import subprocess
@@ -19,7 +19,8 @@ _Result = TypeVar("_Result")
 class ChildProcess:
     """Starts on the first call, and ends when this object is stopped or released."""
 
-    def __init__(self, *, is_silent: bool = False) -> None:
+    def __init__(self, *, is_silent: bool = False, hash_seed: int | None = None) -> None:
+        self._variables = HASH_SEED_ENVIRONMENT if hash_seed is None else {"PYTHONHASHSEED": str(hash_seed)}
         self._output = subprocess.DEVNULL if is_silent else None
         self._connection: Connection | None = None
 
@@ -60,7 +61,7 @@ class ChildProcess:
                 stdout=self._output,
                 stderr=self._output,
                 pass_fds=[descriptor],
-                env=os.environ | HASH_SEED_ENVIRONMENT,
+                env=os.environ | self._variables,
             )
         weakref.finalize(connection, _stop_process, process)
         connection.send(list(map(os.path.abspath, sys.path)))

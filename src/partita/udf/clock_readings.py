@@ -1,4 +1,4 @@
-"""Follows the readings of the clock through the statements that an import runs, by the names that they assign.
+"""Follows the readings of the clock or of a variable through the statements that an import runs, by name.
 
 A module that only times its loading passes no reading to its model.
 """
@@ -14,7 +14,7 @@ _CLOCK_PATTERN = re.compile(
 )
 _TEXT_PATTERN = re.compile(r"^(now|today)$|'now'|\b(now|random|uuid)\(\)", re.IGNORECASE)
 """As in numpy.datetime64("now"), and in SQL."""
-_CLOCK = "<clock>"
+CLOCK = "<clock>"
 
 
 @dataclass(frozen=True)
@@ -26,10 +26,12 @@ class _Scope:
         return f"{self.name}.{name}" if name in self.local_names else name
 
 
-def map_clock_readings(sources: Mapping[str, bytes], executed_names: Collection[str]) -> dict[str, str]:
-    """Returns the names whose values may depend on the clock, each with the path and line of the reading.
+def map_readings(
+    sources: Mapping[str, bytes], executed_names: Collection[str], origin_name: str = CLOCK, origin_path: str = ""
+) -> dict[str, str]:
+    """Returns the names whose values may depend on the variable origin_name, each with the location of the reading.
 
-    sources are by path. Only the functions in executed_names count.
+    sources are by path. Only the functions in executed_names count, and of origin_path nothing else does.
     """
     trees = {path: ast.parse(text) for path, text in sources.items()}
     parameters = defaultdict[str, set[str]](set)
@@ -38,12 +40,14 @@ def map_clock_readings(sources: Mapping[str, bytes], executed_names: Collection[
             if isinstance(child, ast.FunctionDef):
                 name = node.name if isinstance(node, ast.ClassDef) and child.name == "__init__" else child.name
                 parameters[name] |= {f"{child.name}.{item}" for item in _list_parameters(child) if item != "self"}
+    if origin_tree := trees.get(origin_path):
+        origin_tree.body = [node for node in origin_tree.body if isinstance(node, ast.FunctionDef | ast.ClassDef)]
     flows = [
         (f"{path}, line {line}", inputs, outputs)
         for path, tree in trees.items()
         for line, inputs, outputs in _list_flows(tree, _Scope("", ()), set(), parameters, executed_names)
     ]
-    readings, count = {_CLOCK: ""}, 0
+    readings, count = {origin_name: ""}, 0
     while count < (count := len(readings)):
         for location, inputs, outputs in flows:
             if names := inputs & readings.keys():
@@ -72,7 +76,7 @@ def _list_flows(
             case ast.If(test=test) | ast.While(test=test):
                 inner_conditions = conditions | _list_inputs(test, scope)
             case ast.alias(name=name, asname=str(alias)):
-                yield node.lineno, {_CLOCK if _CLOCK_PATTERN.fullmatch(name) else name}, {alias}
+                yield node.lineno, {CLOCK if _CLOCK_PATTERN.fullmatch(name) else name}, {alias}
             case ast.Return(value=ast.expr() as value) | ast.Yield(value=ast.expr() as value):
                 yield node.lineno, conditions | _list_inputs(value, scope), {scope.name}
                 items = _list_tuple_items(value) if isinstance(node, ast.Return) else {}
@@ -123,11 +127,11 @@ def _list_inputs(expression: ast.AST, scope: _Scope) -> set[str]:
     for node in ast.walk(expression):
         match node:
             case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)) if _CLOCK_PATTERN.fullmatch(name):
-                names.add(_CLOCK)
+                names.add(CLOCK)
             case ast.Call(func=ast.Attribute(value=ast.Name(id="time"), attr="strftime"), args=[_]):
-                names.add(_CLOCK)
+                names.add(CLOCK)
             case ast.Constant(value=str(text)) if _TEXT_PATTERN.search(text):
-                names.add(_CLOCK)
+                names.add(CLOCK)
             case ast.Name(id=name):
                 names.add(scope.qualify_name(name))
             case ast.Attribute(attr=name):

@@ -121,14 +121,6 @@ def list_assigned_attributes(code: CodeType) -> list[tuple[str, bool]]:
 
 
 @functools.lru_cache(4096)
-def is_setter_code(code: CodeType) -> bool:
-    """Whether it has parameters, and returns only None or stores one of them in a global variable."""
-    names, pairs = list_parameters(code), list(itertools.pairwise(_list_instructions(code)))
-    stored_names = (last.argval for last, item in pairs if item.opname == "STORE_GLOBAL" and "FAST" in last.opname)
-    return bool(names) and (not has_result(code) or any(name in names for name in stored_names))
-
-
-@functools.lru_cache(4096)
 def has_result(code: CodeType) -> bool:
     """Whether it may return or yield a value other than None."""
     pairs = itertools.pairwise(_list_instructions(code))

@@ -3,11 +3,12 @@
 import decimal
 import functools
 import inspect
+import logging
 import math
 import os
 import types
 import typing
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -23,8 +24,10 @@ from partita.model.plan import Column
 from partita.model.requirements import PYTHON_VERSION
 from partita.model.resources import check_resources
 from partita.model.units import convert_duration, convert_size
-from partita.udf.calls import call_in_decimal_context
+from partita.udf.calls import call_in_decimal_context, check_result
 from partita.udf.function_files import read_function_file
+
+_logger = logging.getLogger(__name__)
 
 _DEFAULT_TRAPS = [decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow]
 _DEFAULT_DECIMAL_CONTEXT = decimal.Context(28, decimal.ROUND_HALF_EVEN, -999999, 999999, 1, 0, [], _DEFAULT_TRAPS)
@@ -134,7 +137,8 @@ def build_generator_function(
 ) -> PythonFunction:
     """columns describe schema, a pyarrow.Schema."""
     return_type = f"{_format_row_type(columns)}[]"
-    return _build_function(name, "generator", (), return_type, (generator, schema), file_paths, options)
+    value = _bind_decimal_context(generator, iterate_in_decimal_context), schema
+    return _build_function(name, "generator", (), return_type, value, file_paths, options)
 
 
 def describe_arrow_schema(connection: duckdb.DuckDBPyConnection, schema: Any) -> list[Column]:
@@ -147,10 +151,21 @@ def describe_arrow_schema(connection: duckdb.DuckDBPyConnection, schema: Any) ->
     return list(map(Column, relation.columns, map(str, relation.types)))
 
 
-def _bind_decimal_context(function: Callable[..., Any]) -> Callable[..., Any]:
+def iterate_in_decimal_context(
+    context: decimal.Context, generator: Callable[[Any], Any], file: object
+) -> Iterator[Any]:
+    """Stored function code refers to this by name. Runs each step of generator in context."""
+    items, end = check_result(iter, call_in_decimal_context(context, generator, file)), object()
+    while (item := call_in_decimal_context(context, next, items, end)) is not end:
+        yield item
+
+
+def _bind_decimal_context(
+    function: Callable[..., Any], wrapper: Callable[..., Any] = call_in_decimal_context
+) -> Callable[..., Any]:
     (context := decimal.getcontext().copy()).clear_flags()
     is_default = repr(context) == repr(_DEFAULT_DECIMAL_CONTEXT)
-    return function if is_default else functools.partial(call_in_decimal_context, context, function)
+    return function if is_default else functools.partial(wrapper, context, function)
 
 
 def _build_function(
@@ -166,6 +181,8 @@ def _build_function(
 
     files = tuple(read_function_file(path)[0] for path in file_paths)
     captured = capture_code(value, file_paths)
+    if options.get("version") and captured.library_variables:
+        _log_library_variables(name, tuple((key, captured.variable_digests[key]) for key in captured.library_variables))
     return PythonFunction(
         name,
         kind,
@@ -177,7 +194,19 @@ def _build_function(
         code_digest=captured.digest,
         package_versions=captured.package_versions,
         missing_modules=captured.missing_modules,
+        variable_digests=captured.variable_digests,
         **options,
+    )
+
+
+@functools.lru_cache(256)
+def _log_library_variables(function_name: str, digests: tuple[tuple[str, str], ...]) -> None:
+    """Logs each state once, although each action captures the function again."""
+    _logger.warning(
+        "note: the program has changed variables of installed packages, so results of function %s are reused only "
+        "while these digests are equal: %s",
+        function_name,
+        ", ".join(f"{name} {digest[:6]}{digest[-2:]}" for name, digest in digests),
     )
 
 

@@ -14,13 +14,15 @@ from typing import Any
 
 import xxhash
 
+from partita.udf import process_settings
 from partita.udf.code_names import CodeNames, collect_code_names
+from partita.udf.library_changes import LibraryChanges
 from partita.udf.library_variables import (
     find_holders,
-    find_settings,
     list_named_values,
     list_named_variables,
     list_package_callees,
+    list_used_packages,
 )
 from partita.udf.modules import (
     find_shipped_spec,
@@ -44,8 +46,15 @@ _REFLECTION_NAMES = {
 
 
 class Dependencies:
-    def __init__(self, function: object, root_names: Iterable[str], copied_keys: Collection[VariableKey] = ()) -> None:
+    def __init__(
+        self,
+        function: object,
+        root_names: Iterable[str],
+        changes: LibraryChanges,
+        copied_keys: Collection[VariableKey] = (),
+    ) -> None:
         """root_names are further modules to ship. The values of copied_keys count as the program's own."""
+        self.changes = changes
         self.modules: dict[str, ModuleSource] = {}
         self.module_code: dict[str, CodeNames] = {}
         self.external_names: set[str] = set()
@@ -53,8 +62,6 @@ class Dependencies:
         self.installed_keys: set[VariableKey] = set()
         self.holder_keys: set[VariableKey] = set()
         """The part of installed_keys that holds an object which would otherwise be copied."""
-        self.assigned_keys: set[VariableKey] = set()
-        """The part of installed_keys that a statement of the program assigns."""
         self._loaded_names = list_loaded_modules("shipped").keys()
         installed = {object_id: key for object_id, key in map_installed_variables().items() if key not in copied_keys}
         self._add_modules(root_names)
@@ -63,14 +70,14 @@ class Dependencies:
             sizes = len(self.modules), len(self.installed_keys)
             variables = list_variables(self._loaded_names & self.modules.keys(), self.installed_keys)
             self.hasher = StateHasher(variables, installed_variables=installed)
-            self.function: Description = self.hasher.describe_value(function)
+            self.function: Description = self.hasher.describe_value((function, changes.registrations))
             self.descriptions = {key: self.hasher.describe_variable(key) for key in variables}
             self._add_references()
             self.used_keys, self.used_functions = self._find_used_code()
             self.named_values = [function, *(item for code in self.used_functions for item in list_named_values(code))]
             local_variables = {key: value for key, value in variables.items() if key not in self.installed_keys}
             self.uses = ProgramUses(function, self.modules.keys(), local_variables, self.descriptions)
-            self._add_settings(installed, copied_keys)
+            self._add_settings()
             if sizes == (len(self.modules), len(self.installed_keys)) and not self._add_holders(copied_keys):
                 break
 
@@ -78,14 +85,49 @@ class Dependencies:
         loaded_names = tuple(name for name in self._loaded_names if name in self.modules)
         reads_arguments = any(names.all_names & _ARGUMENT_NAMES for names in self.module_code.values())
         arguments = tuple(sys.argv) if reads_arguments else None  # They may hold a secret.
-        return SourceTree(dict(sorted(self.modules.items())), loaded_names, os.getcwd(), arguments)
+        return SourceTree(
+            dict(sorted(self.modules.items())),
+            loaded_names,
+            os.getcwd(),
+            arguments,
+            installed_names=self.list_installed_modules(),
+            initializers=self.changes.initializers,
+        )
+
+    def list_installed_modules(self) -> tuple[str, ...]:
+        """Returns those that the function's code names and that the program has imported, in that order."""
+        names = {name for name in self.external_names if name.partition(".")[0] != "partita"}
+        return tuple(name for name in list_loaded_modules("installed") if name in names)
+
+    def list_lazy_modules(self) -> list[str]:
+        """Returns the local modules that a call may import, and that the program has not."""
+        lazy_names, found = self.modules.keys() - self._loaded_names, set[str]()
+        pending = [
+            collect_code_names(item.__code__, item.__globals__.get("__package__")) for item in self.used_functions
+        ]
+        for names in pending:
+            new_names = (lazy_names if names.has_dynamic_import else lazy_names & names.imported_names) - found
+            pending += [self.module_code[name] for name in new_names]
+            found |= new_names
+        return sorted(name for name in found if not name.endswith(".__main__"))
+
+    def list_packages(self) -> set[str]:
+        """Returns the installed packages that the function may use, including those that its callees import."""
+        functions = [*self.used_functions, *(item for item in self.named_values if type(item) is FunctionType)]
+        callees = list_package_callees(functions)
+        names = {name for item in callees for name in collect_code_names(item.__code__).imported_names}
+        return list_used_packages(self.external_names) | {name.partition(".")[0] for name in names}
 
     def list_used_descriptions(self) -> list[Description]:
         return [self.function, *(self.descriptions[key] for key in sorted(self.used_keys))]
 
     def list_native_keys(self) -> set[VariableKey]:
-        """Returns the used variables of local modules that hold an object which cannot be pickled."""
-        return {key for key in self.used_keys - self.installed_keys if self.descriptions[key].has_native_state}
+        """Returns the used variables in which local modules keep an object that cannot be pickled."""
+        return {key for key in self.used_keys & self.list_imported_keys() if self.descriptions[key].has_native_state}
+
+    def list_imported_keys(self) -> set[VariableKey]:
+        """Returns the variables whose values come from the import of the local modules."""
+        return self.descriptions.keys() - (self.installed_keys - self.changes.configured_keys)
 
     def list_readable_keys(self) -> set[VariableKey]:
         """Returns used_keys, or all variables if the function may pass a module to code that reads any of them."""
@@ -142,6 +184,8 @@ class Dependencies:
                 for key in self.descriptions.keys() - keys
                 for owner_name, _, name in [key.qualified_name.rpartition(".")]
                 if key in held_keys
+                or key in self.changes.changed_keys
+                or key in self.changes.configured_keys
                 or name in used_names
                 or used_names & _REFLECTION_NAMES
                 or (key.module_name, owner_name) in class_names
@@ -150,16 +194,14 @@ class Dependencies:
             keys |= new_keys
         return keys, functions
 
-    def _add_settings(self, installed: Mapping[int, VariableKey], copied_keys: Collection[VariableKey]) -> None:
-        """Adds the variables that the program may have changed in a package that the function uses."""
-        settings = find_settings(self.uses.other_uses, self.named_values, installed, self.external_names)
-        for key, access in settings.items():
-            if access != "read":
-                self.hasher.references.add_required_key(key)
-            if access != "read" or key not in copied_keys:
-                self.installed_keys.add(key)
-            if access == "assign":
-                self.assigned_keys.add(key)
+    def _add_settings(self) -> None:
+        """Adds the changed variables of installed modules, and the settings that native code keeps."""
+        package_names = (None, *self.list_packages())
+        names = (name for name, package in process_settings.PACKAGES.items() if package in package_names)
+        settings = [VariableKey(process_settings.__name__, name) for name in names]
+        for key in (*self.changes.changed_keys, *self.changes.configured_keys, *settings):
+            self.hasher.references.add_required_key(key)
+            self.installed_keys.add(key)
 
     def _add_holders(self, copied_keys: Collection[VariableKey]) -> bool:
         """Returns whether there were any."""

@@ -1,18 +1,20 @@
 """The steps that a fresh process runs at submission. It imports and loads a function as an executor will."""
 
+import importlib
 import os
 import pickle
 import sys
-from collections.abc import Collection, Iterable
-from contextlib import nullcontext, suppress
-from dataclasses import dataclass
+import time
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
 from partita.udf.caches import Call, hash_results, list_wrappers
-from partita.udf.modules import get_module_kind, is_installed_path, list_loaded_modules
-from partita.udf.native_files import ImportInputs, hash_file, record_inputs
+from partita.udf.modules import get_module_kind, is_installed_path, list_loaded_modules, list_loaded_packages
+from partita.udf.native_files import ImportInputs, hash_file, list_open_files, record_inputs
 from partita.udf.native_settings import read_native_paths
 from partita.udf.sources import SourceTree, block_imports, import_sources
 from partita.udf.state_digest import StateHasher, list_all_classes
@@ -20,49 +22,81 @@ from partita.udf.variables import VariableKey, format_shape, list_variables
 
 CACHE_SUBJECT = "a cached result of"
 _SYSTEM_DIRECTORIES = ("/proc/", "/sys/", "/dev/", "/etc/", "/run/", "/usr/share/zoneinfo/")
+_TIMESTAMP_RESOLUTION_NS = 20_000_000
+
+
+@dataclass
+class OpenedFiles:
+    data_files: dict[str, bytes] = field(default_factory=dict)
+    native_files: dict[str, str] = field(default_factory=dict)
+    inputs: ImportInputs = field(default_factory=ImportInputs)
 
 
 @dataclass(frozen=True)
 class ImportResult:
-    data_files: dict[str, bytes]
-    native_files: dict[str, str]
-    inputs: ImportInputs
+    files: OpenedFiles
     further_names: set[str]
     """The local modules that were imported although they are not in the tree."""
     installed_shapes: dict[VariableKey, str]
+    package_names: set[str]
+    """The installed packages that the import has loaded."""
 
 
 def import_tree(
     tree: SourceTree, pickled_names: Collection[str], installed_keys: list[VariableKey], has_native_state: bool
 ) -> ImportResult:
     """pickled_names are the modules that no worker can import."""
-    paths, python_paths = set[str](), set[str]()
+    earlier_packages = list_loaded_packages()
+    block_imports(pickled_names)
+    # The digest of a native object that can be pickled covers the file from which it was loaded.
+    with _record_files(tree, has_native_state) as files:
+        import_sources(tree)
+    further_names = list_loaded_modules("shipped").keys() - tree.modules.keys()
+    shapes = {key: format_shape(value) for key, value in list_variables((), installed_keys).items()}
+    return ImportResult(files, further_names, shapes, list_loaded_packages() - earlier_packages)
+
+
+def import_lazy_modules(tree: SourceTree, names: Iterable[str]) -> dict[str, OpenedFiles]:
+    """Returns the files that the import of each module opens, as in a call of the loaded function."""
+    result: dict[str, OpenedFiles] = {}
+    for name in names:
+        earlier_names = set(sys.modules)
+        # The import may need a package or device that only workers have.
+        with _record_files(tree, has_native_state=True) as files, suppress(Exception, SystemExit):
+            importlib.import_module(name)
+        result = dict.fromkeys({name} | (sys.modules.keys() - earlier_names) & tree.modules.keys(), files) | result
+    return result
+
+
+@contextmanager
+def _record_files(tree: SourceTree, has_native_state: bool) -> Iterator[OpenedFiles]:
+    """The result is complete after the block."""
+    files, paths, python_paths = OpenedFiles(), set[str](), list_open_files()
+    started_ns, is_recording = time.time_ns() - _TIMESTAMP_RESOLUTION_NS, True
 
     def record_open(event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "open" and not isinstance(arguments[0], int):
+        if event == "open" and is_recording and not isinstance(arguments[0], int):
             python_paths.add(path := os.path.abspath(os.fsdecode(arguments[0])))
             is_read = arguments[2] & os.O_ACCMODE == os.O_RDONLY
             if is_read and _is_data_file(path, _find_importing_module(sys._getframe()), tree):
                 paths.add(path)
 
     sys.addaudithook(record_open)
-    block_imports(pickled_names)
-    # The digest of a native object that can be pickled covers the file from which it was loaded.
-    with record_inputs(tree.modules) if has_native_state else nullcontext(ImportInputs()) as inputs:
-        import_sources(tree)
-    native_files = {
-        path: hash_file(path)
-        for path in sorted(inputs.opened_paths - python_paths)
-        if not is_installed_path(path) and not path.startswith(_SYSTEM_DIRECTORIES)
-    }
-    data_files = {}
+    with record_inputs(tree.modules) if has_native_state else nullcontext(ImportInputs()) as files.inputs:
+        yield files
+    is_recording, native_paths = False, set(files.inputs.opened_paths)
+    for path in list_open_files() - set(map(os.path.realpath, python_paths | native_paths)) if has_native_state else ():
+        # A file that the import has written is not an input. Neither is SQLite's index of its log.
+        if (status := os.stat(path)).st_size and status.st_mtime_ns < started_ns and not path.endswith("-shm"):
+            native_paths.add(path)
+    files.native_files = {path: hash_file(path) for path in sorted(native_paths - python_paths) if _is_input(path)}
     for path in sorted(paths):
         with suppress(OSError):  # The module's own attempt has failed too.
-            data_files[path] = Path(path).read_bytes()
-    shapes = {key: format_shape(value) for key, value in list_variables((), installed_keys).items()}
-    return ImportResult(
-        data_files, native_files, inputs, list_loaded_modules("shipped").keys() - tree.modules.keys(), shapes
-    )
+            files.data_files[path] = Path(path).read_bytes()
+
+
+def _is_input(path: str) -> bool:
+    return not is_installed_path(path) and not path.startswith(_SYSTEM_DIRECTORIES)
 
 
 def _find_importing_module(frame: FrameType | None) -> str:
@@ -79,7 +113,7 @@ def _find_importing_module(frame: FrameType | None) -> str:
 def _is_data_file(path: str, module_name: str, tree: SourceTree) -> bool:
     """Hidden files, such as .env, ~/.aws and ~/.cache, hold secrets and caches. Each worker reads its own."""
     source = tree.modules.get(module_name)
-    if not source or not source.path or is_installed_path(path) or path.startswith(_SYSTEM_DIRECTORIES):
+    if not source or not source.path or not _is_input(path):
         return False
     parts = Path(path).relative_to(os.path.commonpath([path, source.path])).parts
     return bool(parts) and not any(part.startswith(".") for part in parts) and os.path.isfile(path)

@@ -7,7 +7,7 @@ import os
 import pkgutil
 import sys
 import sysconfig
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from importlib.machinery import ModuleSpec, NamespaceLoader, SourceFileLoader
 from pathlib import Path
@@ -25,7 +25,7 @@ def get_module_kind(name: str) -> ModuleKind:
 
     That holds for __main__, for a module whose import has not ended, and under an import hook such as pytest's.
     """
-    variables = _get_variables(sys.modules.get(name))
+    variables = get_variables(sys.modules.get(name))
     if name == "__main__" or variables.get("__name__") == "__main__" or name not in sys.modules:
         return "pickled"
     spec = variables.get("__spec__")
@@ -44,8 +44,20 @@ def list_loaded_modules(kind: ModuleKind) -> dict[str, ModuleType]:
     return {
         name: module
         for name, module in sys.modules.copy().items()
-        if _get_variables(module).get("__name__") == name and get_module_kind(name) == kind
+        if get_variables(module).get("__name__") == name and get_module_kind(name) == kind
     }
+
+
+def list_loaded_packages() -> set[str]:
+    """Returns the top-level names of the installed modules outside the standard library."""
+    return {name.partition(".")[0] for name in list_loaded_modules("installed")} - sys.stdlib_module_names
+
+
+def import_installed_modules(names: Iterable[str]) -> None:
+    """Skips those that the program has created without an import. A function that needs one fails at its own import."""
+    for name in names:
+        with suppress(Exception, SystemExit):  # A module's top level may raise anything.
+            importlib.import_module(name)
 
 
 def find_shipped_spec(name: str) -> ModuleSpec | None:
@@ -67,7 +79,7 @@ def list_submodules(name: str) -> Iterator[str]:
 def get_globals_module(function: FunctionType) -> str | None:
     """Returns the importable module whose variables function uses, or None if they must be pickled."""
     name = function.__globals__.get("__name__", "")
-    is_module = _get_variables(sys.modules.get(name)) is function.__globals__
+    is_module = get_variables(sys.modules.get(name)) is function.__globals__
     return name if is_module and get_module_kind(name) != "pickled" else None
 
 
@@ -87,7 +99,7 @@ def is_installed_path(path: str) -> bool:
     return path.startswith(_STANDARD_LIBRARY) or not _PACKAGE_DIRECTORY_NAMES.isdisjoint(path.split(os.sep))
 
 
-def _get_variables(module: object) -> Mapping[str, Any]:
+def get_variables(module: object) -> Mapping[str, Any]:
     """Unlike vars, this does not trigger the import of a lazy module."""
     variables: Mapping[str, Any] = object.__getattribute__(module, "__dict__") if _is_module(module) else {}
     return variables
@@ -99,7 +111,7 @@ def _is_module(value: object) -> bool:
 
 def _find_spec(name: str) -> ModuleSpec | None:
     if name in sys.modules:
-        return _get_variables(sys.modules[name]).get("__spec__")
+        return get_variables(sys.modules[name]).get("__spec__")
     if not (parent_name := name.rpartition(".")[0]):
         return importlib.util.find_spec(name) if name.isidentifier() else None
     parent = _find_spec(parent_name)

@@ -3,8 +3,10 @@
 import ctypes
 import hashlib
 import os
+import re
 import struct
 import sys
+import traceback
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -22,6 +24,7 @@ _IN_OPEN, _IN_ONESHOT = 0x20, 0x8000_0000
 _EVENT_FORMAT = "iIII"
 """struct inotify_event. That of a watched file has no name."""
 _RANDOM_NAMES = {"random", "secrets", "urandom", "getrandom", "uuid"}
+_PATH_PATTERN = re.compile(r"[\w./-]{1,200}\.\w+")
 _MAX_CALL_COUNT = 100
 """For each call site. A module may pass each line of a blocklist to a function."""
 
@@ -30,8 +33,8 @@ _MAX_CALL_COUNT = 100
 class ImportInputs:
     opened_paths: set[str] = field(default_factory=set)
     """Absolute."""
-    variable_names: set[str] = field(default_factory=set)
-    """The environment variables that the modules' own code has read."""
+    variable_readers: dict[str, set[str]] = field(default_factory=dict)
+    """By each environment variable that the modules' own code has read, the functions that were running."""
     random_callers: set[str] = field(default_factory=set)
     """The modules whose executed code names a source of random values."""
     executed_names: set[str] = field(default_factory=set)
@@ -74,10 +77,12 @@ def record_inputs(module_names: Collection[str]) -> Iterator[ImportInputs]:
         if event == "return":
             watch_values([result])
         elif frame.f_code.co_name == "<module>":
-            watch_values(frame.f_code.co_consts if frame.f_globals.get("__name__") in module_names else ())
+            if frame.f_globals.get("__name__") in module_names:
+                watch_values(_list_constant_paths(frame.f_code))
         elif (caller := frame.f_back) and caller.f_globals.get("__name__") in module_names:
             if frame.f_code is os.getenv.__code__ or frame.f_locals.get("self") is os.environ:
-                inputs.variable_names.add(frame.f_locals.get("key", ""))
+                readers = inputs.variable_readers.setdefault(frame.f_locals.get("key", ""), set())
+                readers.update(item.f_code.co_qualname for item, _ in traceback.walk_stack(caller))
             call_counts[site := (caller.f_code.co_filename, caller.f_lineno)] += 1
             if call_counts[site] <= _MAX_CALL_COUNT:
                 watch_values([*frame.f_locals.values(), *frame.f_code.co_consts])
@@ -101,6 +106,21 @@ def record_inputs(module_names: Collection[str]) -> Iterator[ImportInputs]:
                 inputs.random_callers.add(variables["__name__"])
 
 
+def _list_constant_paths(code: CodeType) -> Iterator[str]:
+    """Yields the paths that the strings of a module may denote, also as a part of an f-string or of SQL."""
+    strings, directory = collect_code_names(code).strings, os.path.dirname(code.co_filename)
+    for text in strings.union(*map(_PATH_PATTERN.findall, strings)):
+        yield from (text, text.lstrip("/"), f"{directory}/{text}", f"{os.path.dirname(directory)}/{text}")
+
+
+def list_open_files() -> set[str]:
+    """Returns the regular files that this process has open or mapped, whichever code has opened them."""
+    paths = {os.path.realpath(f"/proc/self/fd/{name}") for name in os.listdir("/proc/self/fd")}
+    with open("/proc/self/maps", errors="surrogateescape") as file:
+        paths |= {line[line.index("/") : -1] for line in file if "/" in line and ".so" not in line}
+    return set(filter(os.path.isfile, paths))
+
+
 def hash_environment(names: Iterable[str]) -> dict[str, str]:
     """Returns digests by name, because a value may be a secret."""
     return {name: hashlib.sha256(ascii(os.environ.get(name)).encode()).hexdigest() for name in sorted(names)}
@@ -116,8 +136,12 @@ def check_opened_files(content_hashes: Mapping[str, str]) -> Iterator[None]:
             for path in content_hashes:
                 add_watch(path)
         yield
+    check_file_contents(content_hashes, content_hashes.keys() - opened_paths)
+
+
+def check_file_contents(content_hashes: Mapping[str, str], unopened_paths: Collection[str] = ()) -> None:
     for path, content_hash in content_hashes.items():
-        if path not in opened_paths or hash_file(path) != content_hash:
+        if path in unopened_paths or hash_file(path) != content_hash:
             raise PermanentTaskError(
                 f"a module of the function loads {path} at submission, but another file or content on a worker. "
                 "Pass it in files=, and load it in a functools.cache loader."

@@ -14,7 +14,7 @@ from typing import Any
 
 from partita.model.errors import UsageError
 from partita.udf.code_names import list_assigned_attributes, list_paths
-from partita.udf.library_variables import PROCESS_MODULES, list_named_values, list_used_packages
+from partita.udf.library_variables import list_named_values, list_used_packages
 from partita.udf.modules import get_module_kind, is_library_module
 from partita.udf.program_changes import ProgramUses, Use
 from partita.udf.state_digest import list_all_classes
@@ -24,7 +24,11 @@ _SETTER_PATTERN = re.compile(r"_*(set|tzset|(un)?register|enable|disable|use_|co
 _SETTER_METHOD_PATTERN = re.compile(r"set(?!default$)", re.IGNORECASE)
 _RESOURCE_PATTERN = re.compile(r"thread|cpu|memory|seed|rng|log|verbos|warn", re.IGNORECASE)
 """Each worker has its own value of these settings."""
-_PROCESS_MODULES = {*PROCESS_MODULES, "gc", "atexit", "faulthandler", "resource", "readline", "operator", "ctypes"}
+_PROCESS_MODULES = {
+    *("os", "sys", "builtins", "random", "logging", "warnings", "tempfile", "importlib", "signal", "threading"),
+    *("subprocess", "multiprocessing", "concurrent", "asyncio", "re", "typing", "pathlib", "shutil", "decimal"),
+    *("copy", "copyreg", "pickle", "gc", "atexit", "faulthandler", "resource", "readline", "operator", "ctypes"),
+}
 _SENT_MODULES = {"csv", "locale", "decimal"}
 _IMPLICIT_MODULES = {"time", "codecs"}
 """Their settings also affect datetime and str.encode."""

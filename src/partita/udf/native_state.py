@@ -5,7 +5,7 @@ import inspect
 import os
 import stat
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -13,7 +13,7 @@ from typing import Any
 from partita.model.errors import UsageError
 from partita.udf.caches import has_mutable_entry, list_results, list_wrappers, map_cached_calls
 from partita.udf.classes import CACHE_WRAPPER_TYPE
-from partita.udf.clock_readings import map_clock_readings
+from partita.udf.clock_readings import map_readings
 from partita.udf.code_names import collect_code_names
 from partita.udf.dependencies import Dependencies
 from partita.udf.modules import is_library_module
@@ -109,29 +109,62 @@ def check_unchanged_files(subject: VariableKey, paths: Iterable[str]) -> None:
 
 def check_clock_readings(dependencies: Dependencies, keys: Iterable[VariableKey], inputs: ImportInputs) -> None:
     """keys are the variables with a native object."""
-    sources = {source.path: source.text for source in dependencies.modules.values() if source.path}
-    readings = map_clock_readings(sources, inputs.executed_names)
+    readings = map_readings(_map_sources(dependencies), inputs.executed_names)
     for key in sorted(keys):
-        locations = [readings.get(key.qualified_name.rpartition(".")[2], "")]
-        for item in dependencies.descriptions[key].objects:
-            cls: Any = type(item)
-            for name, value in read_attributes(item).items():
-                location = readings.get(name) or _map_constructor_readings(cls).get(name)
-                locations += [location] if location and StateHasher({}).describe_value(value).has_native_state else []
-        if locations := [*filter(None, locations)]:
+        if location := _find_reading(dependencies, key, readings, _map_constructor_readings):
             raise UsageError(
-                f"{key} may depend on the clock ({min(locations)}), so workers may create another one at import. "
+                f"{key} may depend on the clock ({location}), so workers may create another one at import. "
                 "Create it from fixed values, or pass the time to the function as an argument."
             )
 
 
+def check_updated_inputs(
+    dependencies: Dependencies, keys: Iterable[VariableKey], inputs: ImportInputs, updated_keys: Iterable[VariableKey]
+) -> None:
+    """keys are the variables with a native object. Workers import all modules before they update any variable."""
+    sources = _map_sources(dependencies)
+    for origin in sorted(updated_keys):
+        name, source = origin.qualified_name.rpartition(".")[2], dependencies.modules.get(origin.module_name)
+        if not any(name in names.all_names for names in dependencies.module_code.values()):
+            continue
+        readings = map_readings(sources, inputs.executed_names, name, (source and source.path) or "")
+        for key in sorted(key for key in keys if key.module_name != origin.module_name):
+            if location := _find_reading(dependencies, key, readings, lambda _: {}):
+                raise UsageError(
+                    f"{key} may depend on {origin} ({location}), which differs from its value after an import, so "
+                    "workers may create another one. Create it in a functools.cache loader."
+                )
+
+
+def _map_sources(dependencies: Dependencies) -> dict[str, bytes]:
+    return {source.path: source.text for source in dependencies.modules.values() if source.path}
+
+
+def _find_reading(
+    dependencies: Dependencies,
+    key: VariableKey,
+    readings: Mapping[str, str],
+    map_class_readings: Callable[[Any], Mapping[str, str]],
+) -> str:
+    """Returns the location of a reading that reaches a native object of the variable key, or ""."""
+    # A call into its package creates the object of an installed module.
+    is_installed = key in dependencies.installed_keys
+    root_name = key.module_name.partition(".")[0] if is_installed else key.qualified_name.rpartition(".")[2]
+    locations = [readings.get(root_name)]
+    for item in dependencies.descriptions[key].objects:
+        for name, value in read_attributes(item).items():
+            location = readings.get(name) or map_class_readings(type(item)).get(name)
+            locations += [location] if location and StateHasher({}).describe_value(value).has_native_state else []
+    return min(filter(None, locations), default="")
+
+
 @functools.lru_cache(1024)
 def _map_constructor_readings(cls: type) -> dict[str, str]:
-    """As map_clock_readings, for the __init__ method of a library's class and the functions that it names."""
+    """As map_readings, for the __init__ method of a library's class and the functions that it names."""
     code = getattr(inspect.getattr_static(cls, "__init__"), "__code__", None)
     if code is None or not is_library_module(str(cls.__module__)) or not os.path.isfile(code.co_filename):
         return {}
-    return map_clock_readings({code.co_filename: Path(code.co_filename).read_bytes()}, {"__init__", *code.co_names})
+    return map_readings({code.co_filename: Path(code.co_filename).read_bytes()}, {"__init__", *code.co_names})
 
 
 def check_import_inputs(subject: VariableKey, inputs: ImportInputs) -> None:
@@ -140,7 +173,7 @@ def check_import_inputs(subject: VariableKey, inputs: ImportInputs) -> None:
     causes = [f"{name} uses random values at import" for name in inputs.random_callers]
     causes += [
         f"the program has changed the environment variable {name}"
-        for name in inputs.variable_names
+        for name in inputs.variable_readers
         if initial_values.get(name) != os.environ.get(name)
     ]
     if causes:

@@ -105,6 +105,15 @@ def find_omitted_attributes(instance: object) -> OmittedAttributes:
     return replace(result, values={}) if result.is_lost else result
 
 
+def can_copy(value: object) -> bool:
+    """Whether value can be pickled, and its pickle loads."""
+    try:
+        _LocalPickler(value).load_copy()
+    except Exception:  # An object's __reduce__ may raise anything.
+        return False
+    return True
+
+
 def _is_file_descriptor(value: object) -> bool:
     return os.path.lexists(f"/proc/self/fd/{value}")
 

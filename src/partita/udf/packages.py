@@ -1,16 +1,26 @@
 """Finds the installed distributions on which a function depends."""
 
+import base64
+import csv
+import functools
+import hashlib
 import importlib.metadata
 import importlib.util
+import itertools
+import os
 import re
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+
+import xxhash
 
 from partita.model.requirements import normalize_package_name
 
 _REQUIREMENT_PATTERN = re.compile(r"([\w.-]+)[^;]*(;\s*python_(full_)?version\W+[\d.\"']+\s*)?")
 """Does not match a requirement of an extra or of another platform."""
+_INSTALLER_PATTERN = re.compile(r"^\.\./|^bin/|\.dist-info/|\.pyc$|\.pth$")
+"""The files whose content depends on the installer or on the location."""
 
 
 def find_package_versions(module_names: Iterable[str]) -> dict[str, str]:
@@ -27,6 +37,42 @@ def find_package_versions(module_names: Iterable[str]) -> dict[str, str]:
             versions[name] = distribution.version
             pending += [match[1] for match in map(_REQUIREMENT_PATTERN.fullmatch, distribution.requires or ()) if match]
     return dict(sorted(versions.items()))
+
+
+def hash_builds(package_names: Iterable[str]) -> dict[str, str]:
+    """Returns a digest of the files of each installed distribution, which tells two builds of one version apart."""
+    digests = {}
+    for name in package_names:
+        for distribution in itertools.islice(importlib.metadata.distributions(name=name), 1):
+            digests[name] = xxhash.xxh3_64_hexdigest(ascii(sorted(_list_file_hashes(distribution))).encode())
+    return digests
+
+
+def _list_file_hashes(distribution: importlib.metadata.Distribution) -> Iterator[tuple[str, str]]:
+    """Takes them from RECORD, and reads only the files that were modified after it."""
+    rows = list(csv.reader((distribution.read_text("RECORD") or "").splitlines()))
+    directory = str(distribution.locate_file(""))
+    record_names = [row[0] for row in rows if row and row[0].endswith(".dist-info/RECORD")]
+    installed_ns = max((_read_version(f"{directory}/{name}")[0] for name in record_names), default=0)
+    for name, content_hash, size in (row for row in rows if len(row) == 3 and not _INSTALLER_PATTERN.search(row[0])):
+        version = _read_version(path := f"{directory}/{name}")
+        is_recorded = version[0] <= installed_ns and str(version[1]) == size and content_hash.startswith("sha256=")
+        yield name, content_hash if is_recorded else _hash_content(path, version)
+
+
+def _read_version(path: str) -> tuple[int, int]:
+    """Returns the modification time in nanoseconds and the size, or (0, -1) for an absent file."""
+    with suppress(OSError):
+        return (status := os.stat(path)).st_mtime_ns, status.st_size
+    return 0, -1
+
+
+@functools.cache
+def _hash_content(path: str, version: tuple[int, int]) -> str:
+    """Has the format of RECORD. version only keys the cache."""
+    with suppress(OSError), open(path, "rb") as file:
+        return f"sha256={base64.urlsafe_b64encode(hashlib.file_digest(file, 'sha256').digest()).decode().rstrip('=')}"
+    return ""
 
 
 def list_missing_modules(module_names: Iterable[str]) -> tuple[str, ...]:

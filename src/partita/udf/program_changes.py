@@ -1,7 +1,6 @@
 """Lists the objects that the submitting program names in code that workers do not repeat.
 
-A comparison of values cannot read native state, and cannot tell a package's settings from its caches. So it needs to
-know which objects the program may have changed.
+A comparison of values cannot read native state, so it needs to know which objects the program may have changed.
 """
 
 import ast

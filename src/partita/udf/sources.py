@@ -8,15 +8,17 @@ import os
 import sys
 import tempfile
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import ExitStack, chdir, contextmanager, suppress
+from contextlib import ExitStack, chdir, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
-from types import CodeType
+from types import CodeType, ModuleType
 from typing import Any
 
 from partita.model.errors import PermanentTaskError, UsageError
-from partita.udf.native_files import check_opened_files, hash_environment
+from partita.udf.modules import import_installed_modules
+from partita.udf.native_files import check_file_contents, check_opened_files, hash_environment
+from partita.udf.variables import VariableKey
 
 
 @dataclass(frozen=True)
@@ -40,7 +42,13 @@ class SourceTree:
     data_files: dict[str, bytes] = field(default_factory=dict)
     """By absolute path on the submitting machine."""
     environment: dict[str, str] = field(default_factory=dict)
-    """The digests of the environment variables that an import may put into a native object."""
+    """The digests of the environment variables that an import may put into a native object or a cache."""
+    lazy_native_files: dict[str, dict[str, str]] = field(default_factory=dict)
+    """As native_files, by the name of a module that is imported on demand."""
+    installed_names: tuple[str, ...] = ()
+    """Imported after loaded_names, so that no later import overwrites a change of the program."""
+    initializers: tuple[VariableKey, ...] = ()
+    """The functions of installed modules to call after the imports."""
 
 
 class _SourceLoader(SourceFileLoader):
@@ -51,6 +59,19 @@ class _SourceLoader(SourceFileLoader):
     def get_code(self, fullname: str) -> CodeType:
         return compile(self._text, self.path.removeprefix(_finder.path_prefix), "exec", dont_inherit=True)
 
+    def exec_module(self, module: ModuleType) -> None:
+        """An import in a function's body has the same working directory and files as the others."""
+        if _finder.is_importing:
+            return super().exec_module(module)
+        tree = _finder.trees[self.name]
+        check_file_contents(tree.lazy_native_files.get(self.name, {}))
+        with _enter_import_context(tree) as prefix:
+            names = sys.modules.keys() - {self.name}
+            _set_locations(self.name, prefix)
+            super().exec_module(module)
+        for name in (sys.modules.keys() - names) & _finder.modules.keys():
+            _set_locations(name, "")
+
     def get_source(self, fullname: str) -> str:
         return importlib.util.decode_source(self._text)
 
@@ -58,6 +79,8 @@ class _SourceLoader(SourceFileLoader):
 class _SourceFinder:
     def __init__(self) -> None:
         self.modules: dict[str, ModuleSource] = {}
+        self.trees: dict[str, SourceTree] = {}
+        """By module name."""
         self.unshipped_names: set[str] = set()
         self.native_files: dict[str, str] = {}
         """Those that the import for an earlier function has checked."""
@@ -110,32 +133,47 @@ def import_sources(tree: SourceTree) -> str:
         if _finder.modules.get(name) != source:
             sys.modules.pop(name, None)  # A local module shadows an installed one, as in the program.
     _finder.modules |= tree.modules
+    _finder.trees |= dict.fromkeys(tree.modules, tree)
     names = [name for name in tree.loaded_names if name not in sys.modules]
     if names and (differences := tree.environment.items() - hash_environment(tree.environment).items()):
         raise PermanentTaskError(
-            f"a module with a native object reads the environment variable {min(differences)[0]} at import, which has "
-            "another value on a worker. Set it there, or create the object in a functools.cache loader."
+            f"a native object or cached loader reads the environment variable {min(differences)[0]} at import, which "
+            "has another value on a worker. Set it there, or use a functools.cache loader that only the function calls."
         )
+    prefix, native_files = "", dict(tree.native_files.items() - _finder.native_files.items())
+    if names:
+        with _enter_import_context(tree) as prefix, check_opened_files(native_files) if native_files else nullcontext():
+            _finder.native_files |= native_files
+            _import_modules(names)
+    for name in names if prefix else ():  # A function may open further files beside its module.
+        _set_locations(name, "")
+    import_installed_modules(tree.installed_names)
+    for key in tree.initializers:
+        key.get_value()()
+    return prefix
+
+
+def _set_locations(name: str, prefix: str) -> None:
+    source, variables = _finder.modules[name], vars(sys.modules[name])
+    variables["__file__"] = source.path and prefix + source.path
+    if source.package_paths is not None:
+        variables["__path__"] = [prefix + path for path in source.package_paths]
+
+
+@contextmanager
+def _enter_import_context(tree: SourceTree) -> Iterator[str]:
+    """Provides the program's data files, working directory and arguments. Yields as _provide_data_files does."""
     with ExitStack() as stack:
-        prefix = stack.enter_context(_provide_data_files(tree)) if names else ""
+        prefix = stack.enter_context(_provide_data_files(tree))
         with suppress(OSError):  # Without that directory, a module that needs it fails.
             stack.enter_context(chdir(prefix + tree.working_directory))
-        if names and (native_files := dict(tree.native_files.items() - _finder.native_files.items())):
-            stack.enter_context(check_opened_files(native_files))
-            _finder.native_files |= native_files
         stack.callback(setattr, sys, "argv", sys.argv)
         sys.argv = list(tree.arguments or sys.argv)
         _finder.path_prefix, _finder.is_importing = prefix, True
         try:
-            _import_modules(names)
+            yield prefix
         finally:
             _finder.path_prefix, _finder.is_importing = "", False
-    for name in names if prefix else ():  # A function may open further files beside its module.
-        source, variables = tree.modules[name], vars(sys.modules[name])
-        variables["__file__"] = source.path
-        if source.package_paths is not None:
-            variables["__path__"] = list(source.package_paths)
-    return prefix
 
 
 def _import_modules(names: Sequence[str]) -> None:

@@ -49,7 +49,9 @@ from partita.udf.variables import (
     format_shape,
     has_identity,
     is_derived_attribute,
+    is_library_dictionary,
     list_cell_contents,
+    list_virtual_subclasses,
     map_process_objects,
 )
 
@@ -76,7 +78,7 @@ _SORT_KEY_OBJECT_COUNT = 16
 @dataclass
 class Description:
     data_digest: str = ""
-    """Omits bytecode, which may differ between patch releases of Python."""
+    """Omits bytecode."""
     code_digest: str = ""
     objects: list[Any] = field(default_factory=list)
     """The mutable objects that were reached. Their order is the same wherever data_digest is."""
@@ -356,7 +358,7 @@ class _Traversal:
     def _list_class_parts(self, cls: Any) -> list[object]:
         parts: list[object] = [cls.__name__, type(cls), cls.__bases__]
         if isinstance(cls, abc.ABCMeta):
-            parts.append(frozenset(reference() for reference in abc._get_dump(cls)[0]))  # type: ignore[attr-defined]
+            parts.append(frozenset(list_virtual_subclasses(cls)))
         members = cls.__members__ if issubclass(cls, Enum) else {}
         parts += self._flatten_attributes(dict(members))
         if get_importable_name(cls):  # Its attributes are variables of their own.
@@ -379,6 +381,8 @@ class _Traversal:
         cls = type(value)
         if cls in SETTING_TYPES:
             return list(extract_content(value) or ())
+        if is_library_dictionary(cls):  # Its own __getitem__ may compute and store a value.
+            return [*self._list_dict_parts(dict(dict.items(value))), *self._flatten_attributes(vars(value))]
         if cls.__module__.startswith("partita.") or issubclass(cls, logging.Handler):
             return []
         if issubclass(cls, logging.Logger):

@@ -1,5 +1,6 @@
 """Reads and updates the variables of imported modules, and the attributes of their classes."""
 
+import abc
 import functools
 import importlib
 import re
@@ -112,6 +113,10 @@ def is_derived_attribute(name: str, value: object) -> bool:
     return name == "_abc_impl" or name.startswith("__annotate") or (name[0] == name[-1] == "_" and not is_method)
 
 
+def list_virtual_subclasses(cls: type) -> list[type]:
+    return [item for reference in abc._get_dump(cls)[0] if (item := reference())]  # type: ignore[attr-defined]
+
+
 def assign_object_keys(variables: Mapping[VariableKey, Any]) -> dict[int, VariableKey]:
     """Returns one key for each value that has an identity, by its id: that of its definition, or else the first."""
     keys: dict[int, VariableKey] = {}
@@ -146,7 +151,7 @@ def extract_content(value: Any) -> Any:
         with suppress(LookupError):
             return [value.get()]
         return None
-    if _is_library_dictionary(cls):
+    if is_library_dictionary(cls):
         return list(dict.items(value)), dict(vars(value))
     if cls is threading.local:
         return dict(vars(value))
@@ -173,7 +178,7 @@ def replace_content(value: Any, content: Any) -> None:
         for index, cell_content in content[1].items():
             (value.__closure__ or ())[index].cell_contents = cell_content
         return
-    if _is_library_dictionary(type(value)):
+    if is_library_dictionary(type(value)):
         dict.clear(value)
         dict.update(value, content[0])
         content = content[1]
@@ -185,7 +190,7 @@ def replace_content(value: Any, content: Any) -> None:
         container.update(dict(content) if isinstance(container, dict) else content)
 
 
-def _is_library_dictionary(cls: type) -> bool:
+def is_library_dictionary(cls: type) -> bool:
     """Whether its whole state is its items and attributes, as for matplotlib.rcParams."""
     is_plain = issubclass(cls, dict) and not issubclass(cls, OrderedDict | defaultdict) and cls.__dictoffset__ != 0
     return is_plain and not getattr(cls, "__slots__", ()) and is_library_module(cls.__module__)

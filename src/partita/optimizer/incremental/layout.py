@@ -38,6 +38,8 @@ def describe_layout(
     for branch in projection.branches:
         for node in walk_definitions(values, projection.list_definitions(branch)):
             if isinstance(node, Call) and node.is_python:
+                digests = context.functions[fold_case(node.name)].variable_digests
+                parts |= {f"the variable {name} of the function {node.name}": digests[name] for name in digests}
                 parts[f"the function {node.name}"] = context.function_identities[fold_case(node.name)]
     fingerprints = [projection.fingerprint_values(values, branch, context) for branch in projection.branches]
     parts |= {f"the column {name}": {row[index] for row in fingerprints} for index, name in enumerate(names)}
@@ -59,5 +61,9 @@ def is_compatible(stored: RowLayout, layout: RowLayout) -> bool:
 
 def describe_change(stored: RowLayout, layout: RowLayout) -> str:
     """Names the first part that differs. The later ones may depend on it."""
-    names = (name for name, fingerprint in layout.parts.items() if stored.parts.get(name, fingerprint) != fingerprint)
-    return f"{next(names, 'the input that the rows come from')} has changed"
+    names = [name for name, fingerprint in layout.parts.items() if stored.parts.get(name, fingerprint) != fingerprint]
+    # A function's variable is a part only while it differs from its value after an import.
+    variables = sorted(
+        name for name in layout.parts.keys() ^ stored.parts.keys() if names and name.endswith(f" of {names[0]}")
+    )
+    return f"{next(iter(variables + names), 'the input that the rows come from')} has changed"

@@ -1,0 +1,344 @@
+"""Hashes every variable and class attribute of installed modules, so that two processes can list those that differ.
+
+Unlike StateHasher, this is fast enough for whole packages, and runs no Python method of the objects.
+"""
+
+import abc
+import functools
+import gc
+import marshal
+import re
+import sys
+import threading
+import types
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import PurePath
+from typing import Any
+
+import xxhash
+
+from partita.udf.classes import CACHE_WRAPPER_TYPE, DISPATCHER_CODE
+from partita.udf.modules import get_variables, import_installed_modules, list_loaded_modules, list_loaded_packages
+from partita.udf.process_state import has_process_data, is_process_module, is_resource_class, list_process_names
+from partita.udf.variables import (
+    LITERAL_TYPES,
+    SETTING_TYPES,
+    VariableKey,
+    has_identity,
+    is_derived_attribute,
+    list_variables,
+    list_virtual_subclasses,
+    map_process_objects,
+)
+
+Leaves = dict[int, int]
+"""The digests of the parts of one variable, by the digest of their path. That of an order has a negative key."""
+
+_Tables = dict[int, tuple[int, object]]
+"""The digests of large containers by their id, each with the container."""
+
+_HEAP_TYPE_FLAG, _IMMUTABLE_TYPE_FLAG = 1 << 9, 1 << 8
+_MARSHAL_VERSION = 2
+_OPAQUE_TYPES: tuple[Any, ...] = (
+    *(types.FrameType, types.GenericAlias, types.UnionType, types.CodeType),
+    *(types.GetSetDescriptorType, types.MemberDescriptorType),
+)
+_NATIVE_ATTRIBUTES: dict[type, tuple[str, ...]] = {
+    types.CellType: ("cell_contents",),
+    types.MethodType: ("__func__", "__self__"),
+    types.BuiltinFunctionType: ("__name__", "__module__"),
+    types.MethodDescriptorType: ("__qualname__",),
+    types.WrapperDescriptorType: ("__qualname__",),
+    staticmethod: ("__func__",),
+    classmethod: ("__func__",),
+    property: ("fget", "fset"),
+    functools.cached_property: ("func",),
+    functools.partial: ("func", "args", "keywords"),
+    re.Pattern: ("pattern", "flags"),
+    CACHE_WRAPPER_TYPE: ("__wrapped__",),
+}
+_VALUE_MODULES = {"datetime", "decimal", "zoneinfo", "array", "builtins", "numpy"}
+"""Their native objects have a __reduce__ method that is cheap and has no side effect."""
+_MAX_LABEL_COUNT = 256
+_MIN_TABLE_LENGTH = 10_000
+
+
+@dataclass
+class LibraryDigests:
+    modules: dict[str, dict[str, int] | None] = field(default_factory=dict)
+    """By module name and qualified name. None for a module that cannot be imported."""
+    package_names: set[str] = field(default_factory=set)
+    """Those that a fresh process has hashed, apart from the standard library."""
+    abstract_keys: set[VariableKey] = field(default_factory=set)
+    registrations: set[tuple[VariableKey, str]] = field(default_factory=set)
+    """Abstract classes, each with the repr of a virtual subclass."""
+
+    def add_modules(self, module_names: Iterable[str]) -> None:
+        process_ids, memo = map_process_objects().keys(), dict[int, tuple[int, object]]()
+        tables: _Tables = {}
+        for module_name in (name for name in module_names if name not in self.modules):
+            digests = self.modules[module_name] = {}
+            for name, value in _list_members(module_name):
+                if (entry := memo.get(id(value))) is None:
+                    entry = memo[id(value)] = hash_value(value, process_ids, tables), value
+                digests[name] = entry[0]
+                if type(value) is not types.FunctionType and _is_abstract_class(value, module_name, name):
+                    self.abstract_keys.add(VariableKey(module_name, name))
+
+    def read_registrations(self) -> None:
+        for key in self.abstract_keys:
+            self.registrations |= {(key, type.__repr__(cls)) for cls in list_virtual_subclasses(key.get_value())}
+
+
+def _is_abstract_class(value: Any, module_name: str, name: str) -> bool:
+    return issubclass(type(value), abc.ABCMeta) and (value.__module__, value.__qualname__) == (module_name, name)
+
+
+def hash_fresh_modules(
+    root_names: Iterable[str], module_names: Collection[str], package_names: set[str]
+) -> LibraryDigests:
+    """Runs in a fresh process. Hashes those of module_names that are in package_names, or that root_names need.
+
+    Each module that the import of root_names has not loaded is hashed before a later import can change it.
+    """
+    earlier_names = list_loaded_packages()
+    import_installed_modules(root_names)
+    package_names = package_names | (list_loaded_packages() - earlier_names)
+    digests, loaded_names = hash_loaded_modules(module_names, package_names), set(sys.modules)
+    selected_names = _select_modules(module_names, package_names)
+    for name in (name for name in selected_names if name not in sys.modules):
+        import_installed_modules([name])
+        new_names, loaded_names = sys.modules.keys() - loaded_names, set(sys.modules)
+        digests.add_modules(new_names & selected_names.keys())
+    digests.read_registrations()
+    digests.modules = dict.fromkeys(selected_names) | digests.modules
+    return digests
+
+
+def hash_loaded_modules(module_names: Iterable[str], package_names: set[str]) -> LibraryDigests:
+    digests = LibraryDigests(package_names=package_names)
+    digests.add_modules(name for name in _select_modules(module_names, package_names) if name in sys.modules)
+    digests.read_registrations()
+    return digests
+
+
+def list_compared_modules(package_names: Collection[str] | None = None) -> dict[str, None]:
+    """Returns the loaded modules of the standard library and of package_names, or of all, as an ordered set."""
+    modules = list_loaded_modules("installed").items()
+    # Without a spec, no import has created the module.
+    names = [name for name, item in modules if not is_process_module(name) and get_variables(item).get("__spec__")]
+    return dict.fromkeys(names) if package_names is None else _select_modules(names, package_names)
+
+
+def _select_modules(module_names: Iterable[str], package_names: Collection[str]) -> dict[str, None]:
+    names = {*package_names, *sys.stdlib_module_names}
+    return {name: None for name in module_names if name.partition(".")[0] in names}
+
+
+def inspect_fresh_variables(
+    root_names: Iterable[str], keys: Iterable[VariableKey]
+) -> dict[VariableKey, tuple[Leaves, set[VariableKey]]]:
+    """Runs in a fresh process. Returns the leaves of each variable, and the variables that hold the same object."""
+    import_installed_modules(root_names)
+    leaves, holders = hash_leaves(keys), defaultdict[int, set[VariableKey]](set)
+    ids = {key: id(value) for key, value in list_variables((), keys).items() if _is_mutable_data(value)}
+    for module_name in list_compared_modules() if ids else ():
+        for name, value in _list_members(module_name):
+            holders[id(value)].add(VariableKey(module_name, name))
+    return {key: (leaves[key], holders[ids.get(key, 0)]) for key in leaves}
+
+
+def hash_initialized_modules(
+    root_names: Iterable[str], initializers: Iterable[VariableKey], module_names: Iterable[str]
+) -> LibraryDigests:
+    """Runs in a fresh process. Hashes module_names after it has imported root_names and called initializers."""
+    import_installed_modules(root_names)
+    for key in initializers:
+        with suppress(Exception, SystemExit):  # Its variable then differs from the program's.
+            key.get_value()()
+    (digests := LibraryDigests()).add_modules(name for name in module_names if name in sys.modules)
+    return digests
+
+
+def _is_mutable_data(value: object) -> bool:
+    return has_identity(value) and not issubclass(type(value), type | types.FunctionType)
+
+
+def hash_leaves(keys: Iterable[VariableKey]) -> dict[VariableKey, Leaves]:
+    """Tells which parts of a variable differ. The order of a container or text is a part of its own."""
+    leaves, process_ids, tables = {}, map_process_objects().keys(), _Tables()
+    for key in keys:
+        parts = leaves[key] = defaultdict[int, int](int)
+        with suppress(Exception, SystemExit):  # The variable may be absent, and an import may raise anything.
+            pending, visited_ids = [(0, key.get_value())], set(process_ids)
+            for path, value in pending:
+                if type(value) in LITERAL_TYPES:
+                    parts[path] += _hash_parts(sorted(value) if type(value) is str else value)
+                    parts[~path] = _hash_parts([parts[~path], value])
+                elif id(value) not in visited_ids:
+                    visited_ids.add(id(value))
+                    items = [*enumerate(_hash_table(value, tables))] or _label_parts(value)
+                    pending += [(_hash_parts([path, label]), item) for label, item in items]
+    return {key: dict(parts) for key, parts in leaves.items()}
+
+
+def _label_parts(value: Any) -> list[tuple[object, object]]:
+    if issubclass(type(value), dict) and dict.__len__(value) <= _MAX_LABEL_COUNT and "__builtins__" not in value:
+        items = [(key if type(key) is str else "", item) for key, item in dict.items(value)]
+        return [*items, *((None, key) for key in dict.keys(value)), ("attributes", _get_attributes(value))]
+    is_collection = issubclass(type(value), dict | list | set | frozenset)
+    parts = _list_parts(value)
+    return [(0 if is_collection or len(parts) > _MAX_LABEL_COUNT else index, item) for index, item in enumerate(parts)]
+
+
+def _list_members(module_name: str) -> Iterator[tuple[str, Any]]:
+    """Yields the variables of the module, and the attributes of the classes that it defines."""
+    omitted_names, has_data = list_process_names(module_name), not has_process_data(module_name)
+    members = dict(get_variables(sys.modules[module_name])).items()
+    pending = [item for item in members if type(item[0]) is str and not item[0].startswith("__")]
+    for name, value in pending:
+        cls = type(value)
+        if name in omitted_names or not (has_data or callable(value) or "." in name):
+            continue
+        if issubclass(cls, types.ModuleType) and sys.modules.get(f"{module_name}.{name}") is value:
+            continue
+        yield name, value
+        if issubclass(cls, type) and _is_defined_as(value, module_name, name):
+            items = vars(value).copy().items()
+            pending += [(f"{name}.{key}", item) for key, item in items if not is_derived_attribute(key, item)]
+
+
+def _is_defined_as(cls: type, module_name: str, name: str) -> bool:
+    """A package may set __module__ to that of an export, which a process may not have loaded."""
+    if cls.__flags__ & (_HEAP_TYPE_FLAG | _IMMUTABLE_TYPE_FLAG) != _HEAP_TYPE_FLAG:
+        return False
+    if vars(cls).get("__module__") == module_name:
+        return cls.__qualname__ == name or ("." not in name and "<locals>" in cls.__qualname__)
+    methods = (item for item in vars(cls).values() if type(item) is types.FunctionType)
+    method = next(methods, None) if cls.__qualname__ == name else None
+    return method is not None and method.__globals__.get("__name__") == module_name
+
+
+def hash_value(value: Any, process_ids: Collection[int] = (), tables: _Tables | None = None) -> int:
+    """A resource of the process counts as None, which its variable holds until it is created."""
+    cls: Any = type(value)
+    if cls is types.FunctionType:
+        has_state = value.__closure__ or value.__dict__ or value.__kwdefaults__
+        if not has_state and LITERAL_TYPES.issuperset(map(type, value.__defaults__ or ())):
+            return _hash_parts((value.__code__.co_filename, value.__code__.co_firstlineno, value.__defaults__))
+    elif issubclass(cls, type):
+        return _hash_parts((type.__repr__(value),))
+    elif cls in LITERAL_TYPES or is_resource_class(cls):
+        return _hash_parts(value if cls in LITERAL_TYPES else None)
+    digest, pending, indexes = xxhash.xxh3_64(), [value], {id(value): 0}
+    for item in pending:
+        parts = [] if id(item) in process_ids else _hash_table(item, tables) or _list_parts(item)
+        for index, part in enumerate(parts) if not LITERAL_TYPES.issuperset(map(type, parts)) else ():
+            if type(part) not in LITERAL_TYPES:
+                # The compiler and the import system decide which equal tuples are shared.
+                if type(part) is tuple or id(part) not in indexes:
+                    indexes[id(part)] = len(pending)
+                    pending.append(part)
+                parts[index] = (indexes[id(part)],)
+        digest.update(marshal.dumps(parts, _MARSHAL_VERSION))
+    return digest.intdigest()
+
+
+def _hash_table(value: Any, tables: _Tables | None) -> list[Any]:
+    """Returns the digest of a large container of literals as its only part, or else no part."""
+    if type(value) not in (dict, list, tuple, set, frozenset) or len(value) < _MIN_TABLE_LENGTH:
+        return []
+    tables = {} if tables is None else tables
+    if id(value) not in tables:
+        items = [*value, *value.values()] if type(value) is dict else value
+        if not LITERAL_TYPES.issuperset(map(type, items)):
+            return []
+        is_ordered = type(value) not in (set, frozenset)
+        tables[id(value)] = _hash_parts(items if is_ordered else sorted(map(_hash_parts, items))), value
+    return [type(value).__name__, tables[id(value)][0]]
+
+
+def _hash_parts(parts: Any) -> int:
+    return xxhash.xxh3_64_intdigest(marshal.dumps(parts, _MARSHAL_VERSION))
+
+
+def _list_parts(value: Any) -> list[Any]:
+    cls: Any = type(value)
+    if cls is types.FunctionType:
+        if (code := value.__code__) is DISPATCHER_CODE:  # Its closure holds a cache.
+            return [dict(value.__dict__["registry"])]
+        cells, attributes = value.__closure__, value.__dict__ or None
+        return [code.co_filename, code.co_firstlineno, value.__defaults__, value.__kwdefaults__, cells, attributes]
+    if cls is tuple or cls is list:
+        return [cls.__name__, *value]
+    if issubclass(cls, type):
+        return [type.__repr__(value)]
+    if issubclass(cls, types.ModuleType):
+        return ["module", get_variables(value).get("__name__")]
+    parts: list[Any] = [cls.__name__]
+    if names := _NATIVE_ATTRIBUTES.get(cls):
+        with suppress(ValueError, AttributeError):  # A cell may be empty.
+            parts += [getattr(value, name) for name in names]
+        return parts
+    if cls is dict:
+        return parts if "__builtins__" in value else ["dict", *value, *value.values()]
+    if issubclass(cls, _OPAQUE_TYPES) or cls.__module__ == "typing" or is_resource_class(cls):
+        return parts
+    if cls in SETTING_TYPES:
+        with suppress(LookupError):
+            parts.append(value.get())
+        return parts
+    if issubclass(cls, PurePath):  # Its attributes are caches.
+        return [str(value)]
+    return [*parts, *_list_content(value), _get_attributes(value)]
+
+
+def _list_content(value: Any) -> Iterable[object]:
+    cls: Any = type(value)
+    if issubclass(cls, dict):
+        factory = value.default_factory if issubclass(cls, defaultdict) else None
+        return [factory, *dict.keys(value), *dict.values(value)]
+    if issubclass(cls, set | frozenset):
+        items = list((set if issubclass(cls, set) else frozenset).__iter__(value))
+        return sorted(_hash_parts(item) if type(item) in LITERAL_TYPES else _hash_item(item) for item in items)
+    for base in (list, tuple, deque):
+        if issubclass(cls, base):
+            return list(base.__iter__(value))
+    if cls is types.MappingProxyType:
+        return gc.get_referents(value)
+    if cls.__module__ in _VALUE_MODULES and type(cls.__reduce__) is types.MethodDescriptorType:
+        if getattr(getattr(value, "dtype", None), "char", "") in ("g", "G"):  # A long double has undefined padding.
+            return [repr(value)]
+        with suppress(Exception):  # Most objects of builtins cannot be pickled.
+            parts = () if cls.__reduce__ is object.__reduce__ else value.__reduce__()[1:3]
+            return [part for part in parts if type(part) is not dict]  # _get_attributes covers __dict__.
+    return [base.__repr__(value) for base in (str, bytes, int, float) if issubclass(cls, base)]
+
+
+def _hash_item(item: object, depth: int = 2) -> int:
+    """For an item of a set, whose order differs between processes. Its deeper parts rarely tell it from another."""
+    if type(item) in LITERAL_TYPES:
+        return _hash_parts(item)
+    return _hash_parts([_hash_item(part, depth - 1) for part in _list_parts(item)]) if depth else 0
+
+
+def _get_attributes(value: Any) -> object:
+    cls: Any = type(value)
+    attributes, slots = None, {}
+    with suppress(AttributeError, TypeError):
+        if issubclass(cls, threading.local):  # Those of this thread.
+            return value.__dict__ or None
+        attributes = object.__getattribute__(value, "__dict__") if cls.__dictoffset__ else None
+    for name, descriptor in _list_slots(cls):
+        with suppress(AttributeError):
+            slots[name] = descriptor.__get__(value)
+    return (attributes or None, slots) if slots else attributes or None
+
+
+@functools.lru_cache(8192)
+def _list_slots(cls: Any) -> list[tuple[str, Any]]:
+    items = (item for base in cls.__mro__ if "__slots__" in vars(base) for item in vars(base).items())
+    return [(name, item) for name, item in items if type(item) is types.MemberDescriptorType]

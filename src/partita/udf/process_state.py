@@ -1,0 +1,100 @@
+"""The closed list of installed modules and variables that belong to each process, and are neither compared nor sent."""
+
+import functools
+from collections.abc import Collection
+from types import FunctionType, MethodType
+from typing import Any
+
+_RESOURCE_MODULES = (
+    *("subprocess", "multiprocessing", "concurrent", "asyncio", "_asyncio", "logging"),
+    *("tqdm", "joblib.externals.loky", "threadpoolctl"),
+)
+_RESOURCE_CLASSES = {
+    *(
+        ("threading", "Thread"),
+        ("ctypes", "CDLL"),
+        ("_socket", "socket"),
+        ("_io", "FileIO"),
+        ("_weakrefset", "WeakSet"),
+    ),
+    *(("weakref", name) for name in ("ReferenceType", "ProxyType", "CallableProxyType", "finalize")),
+    *(("weakref", name) for name in ("WeakKeyDictionary", "WeakValueDictionary")),
+}
+_HOST_MODULES = (
+    *("IPython", "ipykernel", "comm", "google.colab", "marimo", "_pytest", "coverage", "debugpy", "pydevd"),
+    *("_pydev_bundle", "_pydevd_bundle"),
+)
+"""They run the program, and install their hooks in other modules."""
+_PROCESS_MODULES = (
+    *_RESOURCE_MODULES,
+    *_HOST_MODULES,
+    *("faulthandler", "filelock", "zoneinfo._zoneinfo"),
+    *("sys", "site", "signal", "threading", "_thread", "atexit", "weakref", "typing", "partita", "cloudpickle"),
+    *("importlib", "_frozen_importlib", "_frozen_importlib_external", "zipimport", "pkgutil", "runpy", "ctypes"),
+    *("warnings", "_warnings", "_py_warnings", "traceback", "linecache", "inspect", "pdb", "bdb", "getpass", "pydoc"),
+    *("doctest", "unittest", "readline", "rlcompleter", "webbrowser", "this", "antigravity", "distutils"),
+    *("numpy.f2py", "joblib.executor", "joblib._multiprocessing_helpers", "psutil", "torch.cuda", "torch.distributed"),
+    *("matplotlib._pylab_helpers", "matplotlib.pyplot", "matplotlib.backends", "pandas.plotting"),
+)
+"""Processes, devices, imports, diagnostics and open figures. process_settings.py sends the settings among them."""
+_PROCESS_DATA_MODULES = {
+    *("os", "posix", "tempfile", "random", "time", "platform", "sysconfig", "uuid", "_ctypes", "gc", "tokenize"),
+    *("re", "copy", "copyreg", "pickle", "_strptime"),
+}
+"""Their functions and classes are compared. Their data describes the machine, or is a cache."""
+_PROCESS_NAMES = {
+    "builtins": {"_", "input", "exit", "quit", "help", "copyright", "credits", "license", "display", "get_ipython"},
+    "encodings": {"_cache"},
+    **{name: {"DefaultContext"} for name in ("decimal", "_decimal")},  # process_settings.py sends it.
+    "urllib.request": {"_opener", "_url_tempfiles"},
+    # IPython registers converters. native_settings.py refuses those of the program.
+    **{name: {"adapters", "converters"} for name in ("sqlite3", "sqlite3.dbapi2", "_sqlite3")},
+    # These differ between imports. library_changes.py would need further processes to find that out.
+    **{f"numpy._core.{name}": {"allTypes"} for name in ("_type_aliases", "numerictypes")},
+    **{f"scipy.stats.{name}": {"pairs"} for name in ("_continuous_distns", "_discrete_distns")},
+    "polars": {"jemalloc_conf", "override"},
+    "pandas._libs.tslibs.strptime": {"_TimeRE_cache", "_regex_cache"},
+    "pandas._libs.parsers": {"_NA_VALUES"},
+    "pandas._libs.tslibs.offsets": {"RelativeDeltaOffset._attributes"},
+    "pandas.core.computation.expr": {f"{name}ExprVisitor.unsupported_nodes" for name in ("Base", "Pandas", "Python")},
+    "scipy.sparse._data": {"name", "npfunc"},
+    "scipy.spatial.distance": {"_METRIC_ALIAS"},
+    # Imports on demand.
+    "pyarrow._dataset": {"_dataset_pq"},
+    "pyarrow._dataset_parquet": {
+        *("parquet_encryption_enabled", "set_decryption_config", "set_decryption_properties", "set_encryption_config")
+    },
+    # Caches whose content depends on the process.
+    "scipy.sparse._sputils": {"_upcast_memo"},
+    "sklearn.utils._openmp_helpers": {"_CPU_COUNTS"},
+}
+
+
+def is_process_module(name: str) -> bool:
+    return _is_within(name, _PROCESS_MODULES)
+
+
+def is_host_object(value: object) -> bool:
+    """Whether a notebook, debugger or test runner defines value or its class."""
+    value = value.__func__ if type(value) is MethodType else value
+    name = value.__globals__.get("__name__") if type(value) is FunctionType else type(value).__module__
+    return _is_within(str(name), _HOST_MODULES)
+
+
+def has_process_data(module_name: str) -> bool:
+    return module_name in _PROCESS_DATA_MODULES
+
+
+def list_process_names(module_name: str) -> Collection[str]:
+    return _PROCESS_NAMES.get(module_name, ())
+
+
+@functools.lru_cache(8192)
+def is_resource_class(cls: Any) -> bool:
+    """Whether its instances are threads, pools, connections, loggers, loaded libraries or weak references."""
+    names = [(str(base.__module__), base.__name__) for base in cls.__mro__]
+    return any(name in _RESOURCE_CLASSES or _is_within(name[0], _RESOURCE_MODULES) for name in names)
+
+
+def _is_within(name: str, package_names: tuple[str, ...]) -> bool:
+    return name.startswith(package_names) and any(f"{name}.".startswith(f"{item}.") for item in package_names)

@@ -1,0 +1,148 @@
+"""Every variable of an installed module that differs from a fresh import is sent or refused."""
+
+import pytest
+
+from tests.support.stored_functions import (
+    ProgramError,
+    call_stored_function,
+    evaluate_on_worker,
+    run_python,
+    store_function,
+    write_files,
+)
+
+PACKAGE = """
+import concurrent.futures, hashlib, os, random, time, weakref
+STARTED_AT, SEED, WORDS = time.time(), random.random(), list({"a", "b", "c", "d", "e", "f"})
+OPTIONS = {"created_at": time.time(), "limit": 1}
+TABLE = TABLE_ALIAS = {"a": 1}
+LIMIT, _model, _pool, _is_ready, _models = 1, None, None, False, {}
+class Loader:
+    handlers = {}
+    @classmethod
+    def add_handler(cls, name, handler): cls.handlers[name] = handler
+class Zones:
+    def __init__(self): self.instances, self.default = weakref.WeakValueDictionary(), "UTC"
+ZONES = Zones()
+def set_limit(limit):
+    global LIMIT
+    LIMIT = limit
+def set_seed(seed):
+    global SEED
+    SEED = seed
+def get(name): return globals().get(name)
+def load_model(salt):
+    global _model
+    _model = hashlib.md5(salt)
+def find_model(salt):
+    if salt not in _models: _models[salt] = hashlib.md5(salt)
+    return _models[salt]
+def start_pool(size):
+    global _pool
+    _pool = concurrent.futures.ThreadPoolExecutor(size)
+def get_umask():
+    global _is_ready
+    if not _is_ready:
+        os.umask(0o123)
+        _is_ready = True
+    return os.umask(0o123)
+"""
+FILES = {"site-packages/package.py": PACKAGE}
+CONSTRUCTOR = """
+class Getter:
+    def __init__(self): package.set_limit(5)
+    def __call__(self): return package.get("LIMIT")
+getter = Getter()
+"""
+
+
+@pytest.mark.parametrize(
+    ("statements", "expression", "expected"),
+    [
+        (CONSTRUCTOR, "getter()", 5),
+        ("def configure():\n import package as p\n p.set_limit(5)\nconfigure()", "package.get('LIMIT')", 5),
+        ("N = 5; package.Loader.add_handler('a', lambda: N)", "package.get('Loader').handlers['a']()", 5),
+        ("del package.LIMIT", "package.get('LIMIT')", None),
+        ("package.ADDED = 5", "package.get('ADDED')", 5),
+        ("package.TABLE = {'a': 5}", "package.get('TABLE'), package.get('TABLE_ALIAS')", ({"a": 5}, {"a": 1})),
+        ("package.set_seed(5)", "package.get('SEED')", 5),
+        ("package.STARTED_AT = 5", "package.get('STARTED_AT')", 5),
+        ("package.get('OPTIONS')['limit'] = 5", "package.get('OPTIONS')['limit']", 5),
+        ("package.get('WORDS').remove('a')", "sorted(package.get('WORDS'))", list("bcdef")),
+        ("package.get('ZONES').default = 'CET'", "package.get('ZONES').default", "CET"),
+        ("package.get_umask()", "package.get_umask()", 0o123),
+        ("package.find_model(b'a')", "package.find_model(b'a').hexdigest()[:4]", "0cc1"),
+        ("package.start_pool(1)", "package.get('LIMIT')", 1),
+    ],
+    ids=[
+        *("constructor", "local_import", "class_method", "deleted", "added", "replaced_alias", "random_default"),
+        *("clock_default", "beside_clock", "unordered", "beside_resource", "initializer", "native_memo", "resource"),
+    ],
+)
+def test_change_of_a_package_is_sent(tmp_path, statements, expression, expected):
+    result = evaluate_on_worker(tmp_path, FILES, f"import package\n{statements}", f"lambda: ({expression})")
+    assert result == repr(expected)
+
+
+@pytest.mark.parametrize(
+    ("statements", "expression", "expected"),
+    [
+        ("import json; json.JSONEncoder.item_separator = ';'", "json.dumps([1, 2])", "[1;2]"),
+        ("import html; html.entities.html5['br;'] = ' '", "html.unescape('a&br;b')", "a b"),
+        ("import string; string.punctuation += 'a'", "'ab'.strip(string.punctuation)", "b"),
+        ("import encodings; encodings.aliases.aliases['x_a'] = 'ascii'", "b'a'.decode('x-a')", "a"),
+        ("import builtins; builtins.LIMIT = 5", "LIMIT", 5),
+        ("import json; f = json.dumps; json.dumps = lambda value: f([value])", "__import__('json').dumps(1)", "[1]"),
+        (
+            "import decimal, numbers; numbers.Real.register(decimal.Decimal)",
+            "issubclass(decimal.Decimal, numbers.Real)",
+            True,
+        ),
+        ("import numbers\nclass Score: pass\nnumbers.Real.register(Score)", "isinstance(Score(), numbers.Real)", True),
+        ("import zoneinfo; zoneinfo.reset_tzpath(['/zones'])", "zoneinfo.TZPATH", ("/zones",)),
+        ("import decimal; decimal.DefaultContext.prec = 5", "decimal.Context().prec", 5),
+        ("sys.setrecursionlimit(5000)\ndef count(n): return n and 1 + count(n - 1)", "count(3000)", 3000),
+    ],
+)
+def test_change_of_the_standard_library_is_sent(tmp_path, statements, expression, expected):
+    assert evaluate_on_worker(tmp_path, {}, statements, f"lambda: {expression}") == repr(expected)
+
+
+def test_warning_filters_are_sent(tmp_path):
+    definitions = """
+import warnings
+warnings.simplefilter("error", RuntimeWarning)
+warnings.filterwarnings("ignore", "harmless")
+def warn(message):
+    try: return warnings.warn(message, RuntimeWarning)
+    except RuntimeWarning: return "raised"
+"""
+    result = evaluate_on_worker(tmp_path, {}, definitions, "lambda: (warn('invalid'), warn('harmless'))")
+    assert result == repr(("raised", None))
+
+
+def test_change_that_cannot_be_pickled_is_refused(tmp_path):
+    with pytest.raises(ProgramError, match=r"package\._model differs .* top level of a local module"):
+        evaluate_on_worker(tmp_path, FILES, "import package; package.load_model(b'a')", "lambda: package.get('_model')")
+
+
+def compute_identity(directory, statements, **environment):
+    write_files(directory, FILES | {"rules.py": "import os, package\npackage.set_limit(os.environ.get('LIMIT', 1))"})
+    program = f"import sys; sys.path.append('site-packages')\nimport package, rules\npackage.SEED = 0\n{statements}\n"
+    program += "from partita.udf.capture import capture_code\nprint(capture_code(lambda: rules.package.get).digest)"
+    return run_python("-c", program, cwd=directory, env={"PYTHONHASHSEED": "random"} | environment)
+
+
+def test_identity_covers_the_changes_but_not_what_each_import_creates_differently(tmp_path):
+    identity = compute_identity(tmp_path, "")
+    assert compute_identity(tmp_path, "import numpy, sqlite3") == identity
+    assert compute_identity(tmp_path, "package.get('OPTIONS')['limit'] = 5") != identity
+    assert compute_identity(tmp_path, "", LIMIT="5") != identity
+
+
+def test_setting_that_a_local_module_takes_from_the_environment_is_the_programs(tmp_path, monkeypatch):
+    monkeypatch.setenv("LIMIT", "5")
+    files = FILES | {"rules.py": "import os, package\npackage.set_limit(os.environ['LIMIT'])"}
+    definitions = "sys.path.append('site-packages'); import rules"
+    code = store_function(tmp_path, files, definitions, "lambda: rules.package.get('LIMIT')")
+    assert call_stored_function(code, tmp_path, LIMIT="6") == "'5'"
