@@ -30,4 +30,4 @@ The ticket also stops a restored job whose committed output was removed since, w
 other storage directories share it. The submission's private directory already holds a specification that names the ticket, so `gc` now reads it before it removes
 that directory after a day. A resume writes such a copy too. The ticket of the job's latest run is spared, since a cached entry can lead from the private directory to a live job.
 
-**Limit.** A restore that includes the ticket but not the outputs revives the run.
+A restore that included the ticket revived the run, until [permits](permits.md) replaced the empty directory.

@@ -56,7 +56,8 @@ The entry arrives in the new table and names deleted files, or leaves a gap in i
 | Replace the entry with an empty commit, by `If-Match` | Chosen. The test pauses this PUT while deltalake appends. |
 | Commit by a multipart upload, which another driver can abort | Not built. It is the only request that can be withdrawn. |
 
-The table is unreadable between the two PUTs. A request that arrives after its job has ended has no driver to retract it, and stays a known issue.
+The table is unreadable between the two PUTs. A request that arrived after its job had ended had no driver to retract it, so the multipart upload
+was [built after all](revocable-requests.md).
 
 The job deletes no data object. A late attempt can upload after any cleanup, so vacuum has to do it anyway.
 

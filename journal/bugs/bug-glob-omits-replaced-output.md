@@ -21,4 +21,23 @@ of the parent can also precede the guard, or a partition filter can exclude it.
 **Cost.** Such globs fail during each overwrite, and after a driver's death there until another finishes the commit, even if
 the output is present.
 
-**Test.** `tests/storage/test_replacement_readers.py`; the open case is in `tests/known_issues/test_storage_readers.py`.
+**Test.** `tests/storage/test_replacement_readers.py`.
+
+## Second attempt: none is possible on the supported file systems
+
+A reader resolves `lake/1/clean` by name, so that name must hold the old or the new output at every moment.
+
+| Way | Why not |
+|---|---|
+| One `rename` | POSIX replaces only an empty directory. |
+| `renameat2(RENAME_EXCHANGE)` | MooseFS and GlusterFS answer EINVAL ([measured earlier](../commit-protocol.md#overwrite)), so the fault would stay where clusters run. On a local disk it is not idempotent: a paused driver that repeats it puts the old output back, and readers see old rows after new ones. |
+| Exchange the files inside the directory | Readers would get a mix of both outputs. |
+| A symbolic link as the output | It can be replaced atomically, but DuckDB's `**` skips links, so `lake/**/*.parquet` would always omit the output. |
+| An invalid file at the path between the renames | The directory that holds it is not empty, so it needs two more renames, each with the same gap. |
+
+This is reasoning from those measurements; nothing new was built. A Delta table has no such gap.
+
+DuckDB's glob also skips a `PARTITION_BY` directory that it cannot list, and returns the other rows. That happens in the reader, on an intact output, at any
+time after the commit, so no writer can prevent it.
+
+**Tests.** Both are expected failures in `tests/known_issues/test_foreign_globs.py`.

@@ -12,7 +12,9 @@ entry it reads the manifest in the version's directory: a live file there proves
 because a job that lost its version can leave such a directory too.
 
 **Limit.** For a write of 0.5.0 or 0.4.0, nothing remains once its `txn` action and entry have expired and an earlier release's vacuum
-has removed its manifest (`tests/known_issues/test_expired_job_ids.py`). The current vacuum keeps it.
+has removed its manifest (`tests/known_issues/test_forgotten_job_ids.py`). The current vacuum keeps it.
+No fix is possible: no byte of such a table depends on the id, so the retry and a new job with another id find the same table. Refusing every id that such a
+table does not know would refuse all later appends to it.
 
 **Cost.** A named job reads the start of each retained entry that another program wrote.
 

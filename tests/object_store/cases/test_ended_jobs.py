@@ -87,8 +87,9 @@ def test_metadata_of_an_ended_job_spares_a_new_table(cluster, query, url, proxy,
     job, fault = pause_full_refresh(cluster, query, url, proxy, name)
     cluster.start_driver()
     assert cluster.wait_for_job(job).state == "committed"
-    assert {f"_delta_log/{version:020}.checkpoint.parquet" for version in range(2)} <= set(list_objects(url))
+    names = set(list_objects(url))
     assert_request_spares_a_new_table(fault, query, url, 2)
+    assert {f"_delta_log/{version:020}.checkpoint.parquet" for version in range(2)} <= names
 
 
 @pytest.mark.parametrize("name", ["0.checkpoint.parquet", "1.checkpoint.parquet", "_committed"])
