@@ -220,6 +220,7 @@ HEADERS_TYPE = pa.struct({"content-type": pa.string(), "Server": pa.string()})
         (np.array([b"a\0b"]), pa.binary(), [b"a\0b"]),
         (Series([np.array([1, math.nan]), math.nan]), pa.list_(pa.int64()), [[1, None], None]),
         (Series([{"score": math.nan}]), pa.struct({"score": pa.float64()}), [{"score": None}]),
+        (np.array([1], ">i4"), pa.int32(), [1]),
         ([None], pa.null(), [None]),
         ([], HEADERS_TYPE, []),
     ],
@@ -245,3 +246,7 @@ def test_column_reaches_the_type_of_its_schema(connection, values, arrow_type, e
 def test_inexact_column_is_invalid(connection, values, arrow_type):
     with pytest.raises(ResultTypeError):
         convert_column(connection, values, arrow_type)
+
+
+def test_arrow_scalar_keeps_its_nanoseconds(connection):
+    assert format_result(connection, "list", "TIME_NS", pa.scalar(1, pa.time64("ns"))) == "00:00:00.000000001"

@@ -45,6 +45,13 @@ def test_one_chunkserver_that_does_not_sync_is_named(tmp_path, monkeypatch):
     run = subprocess.run  # No server reports the flag of chattr, which needs ext4.
     monkeypatch.setattr(subprocess, "run", lambda command, **options: command[0] == "chattr" or run(command, **options))
     monkeypatch.setattr("os.sync", lambda: None)
+    start_server = MooseFs._start_server
+
+    def start_with_comments(service, name, command, settings):
+        comments = {key: f"{value} # A comment." for key, value in settings.items() if key == "CHANGELOG_SAVE_MODE"}
+        start_server(service, name, command, settings | comments)
+
+    monkeypatch.setattr(MooseFs, "_start_server", start_with_comments)
     with start_service(tmp_path / "moosefs", is_durable=True) as (service, root):
         assert run_partita(service, "run", root / "job.sql", "--slots", 1).returncode == 0
         replace(service, is_durable=False).start_chunkserver(2)

@@ -74,7 +74,7 @@ def _check_setting(role: str, address: _Address, name: str, expected: str) -> st
     except (OSError, struct.error) as error:
         _logger.warning("cannot read a MooseFS setting", extra={"server": server, "reason": str(error)})
         return None
-    value = answer[5:].decode(errors="replace").strip()  # After the message id and the length.
+    value = answer[5:].decode(errors="replace").partition("#")[0].strip()  # After the message id and the length.
     return None if value == expected else f"{server} has {name} = {value or 'the default'} instead of {expected}"
 
 

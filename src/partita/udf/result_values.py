@@ -20,6 +20,7 @@ from functools import partial
 from typing import Any
 
 import duckdb
+import msgspec
 import numpy as np
 import pyarrow as pa
 from duckdb.sqltypes import DuckDBPyType
@@ -47,9 +48,10 @@ _ISO_TIME = r"\d\d:\d\d(:\d\d(\.\d{1,9})?)?"
 _ISO_TEXT = re.compile(rf"\d\d\d\d-\d\d-\d\d([ T]{_ISO_TIME}(Z|[+-]\d\d(:?\d\d)?)?)?|{_ISO_TIME}")
 _NANOSECOND_YEARS = range(1678, 2262)
 _ZONED_TIME = re.compile(r"([01]\d|2[0-3])(:[0-5]\d){2}(\.\d{6})?[+-](0\d|1[0-4]):[0-5]\d")
-_ZERO_OFFSET = re.compile(r"\s*(Z|UTC|[+-][0:]+)?\s*", re.IGNORECASE)
+_ZERO_OFFSET = re.compile(r"\s*(Z|UTC|GMT|[+-][0:]+)?\s*", re.IGNORECASE)
 _NONZERO_DIGIT = re.compile("[1-9]")
 _SUBMICROSECOND_FRACTION = re.compile(r"\.\d{6}\d*[1-9]")
+_JSON_VALIDATOR = msgspec.json.Decoder(msgspec.Raw)
 _FLOAT_FORMAT = struct.Struct("<f")
 
 
@@ -167,9 +169,10 @@ def _convert_text(value: Any) -> str:
 
 def _convert_json(value: Any) -> str:
     text = json.dumps(value) if isinstance(value, int | float) else _convert_text(value)
-    with suppress(ValueError, RecursionError):
-        json.loads(text)
-        return text
+    for parse_json in (_JSON_VALIDATOR.decode, json.loads):  # The second is slower, and accepts NaN.
+        with suppress(ValueError, RecursionError):
+            parse_json(text)
+            return text
     return UnparsedText(text)  # DuckDB also accepts a trailing comma.
 
 

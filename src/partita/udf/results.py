@@ -90,6 +90,8 @@ class ResultConverter(ABC):
         if isinstance(values, str | bytes | Mapping | set | frozenset):
             raise ResultTypeError(f"a {type(values).__name__} is not a column of {self.type_name}")
         if not _has_objects(values):
+            if isinstance(values, np.ndarray):
+                values = values.astype(values.dtype.newbyteorder("="), copy=False)
             array = pa.table({"value": values})[0]
             array = array.chunk(0) if array.num_chunks == 1 else array.combine_chunks()
             return self.convert_array(array, target)
@@ -486,7 +488,9 @@ def _unwrap_value(value: Any, is_nan_missing: bool) -> Any:
         elif isinstance(value, np.ndarray) and value.ndim == 0:
             return _unwrap_value(value[()], is_nan_missing)
         elif isinstance(value, pa.Scalar):
-            value = value.as_py()
+            is_precise = pa.types.is_temporal(value.type) and getattr(value.type, "unit", "") == "ns"
+            is_text = is_precise and not pa.types.is_duration(value.type)
+            value = (value.cast(pa.string()) if is_text else value).as_py()
     return None if is_nan_missing and isinstance(value, float) and math.isnan(value) else value
 
 

@@ -142,5 +142,5 @@ def _format_hot_key(status: JobStatus, stage: StageStatus, key: HotKey) -> tuple
         for skew in (other.buckets.skew_actions if other.buckets else ())
         if (skew.kind, skew.index) == ("hot_key", key.routing_key)
     ]
-    value = key.value or f"(hash {key.routing_key:08x}; only the job's owner sees the value)"
+    value = key.value or f"(hash {key.routing_key:08x}; only the job's owner sees the value, until gc)"
     return stage.name, f"{key.row_count:,}", ", ".join(actions) or "none", f"{', '.join(key.column_names)} = {value}"
