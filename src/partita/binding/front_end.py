@@ -81,7 +81,6 @@ class BoundScript:
     variable_files: tuple[InputFile, ...]
     variable_sources: tuple[tuple[SetupStatement, Source], ...]
     """What the client has read or listed, each with its SET VARIABLE."""
-    warnings: tuple[str, ...]
 
 
 def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
@@ -132,11 +131,10 @@ class _ScriptBinder:
             msgspec.structs.replace(source, field_usage=self._usages[index])
             for index, source in enumerate(self._sources.sources)
         )
-        names = {fold_case(name) for query in (*self._table_queries, *self._queries) for name in query.column_names}
         for source, listing in zip(sources, self._sources.listings, strict=True):
             check_time_columns(source, self._binder)
             texts = _list_script_texts(script)
-            self._sources.warnings += check_column_names(self._sources.file_connection, source, listing, texts, names)
+            check_column_names(self._sources.file_connection, source, listing, texts)
         settings = [statement.name for statement in statements if statement.kind == "setting"]
         return BoundScript(
             tuple(self._queries),
@@ -148,7 +146,6 @@ class _ScriptBinder:
             self._has_file_variable or bool(_list_script_names(script) & _UNREPEATABLE_NAMES),
             tuple(self._sources.variable_files),
             tuple(self._sources.variable_sources),
-            tuple(dict.fromkeys(self._sources.warnings)),
         )
 
     def _run_statement(self, statement: SetupStatement) -> None:

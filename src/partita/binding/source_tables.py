@@ -1,6 +1,6 @@
 """Resolves the files that a script reads, keeps an empty table for each reader, and evaluates variables over files."""
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import nullcontext
 from functools import partial
 
@@ -47,7 +47,6 @@ class SourceTables:
         self.listings: list[tuple[InputFile, ...]] = []
         self.variable_files: list[InputFile] = []
         self.variable_sources: list[tuple[SetupStatement, Source]] = []
-        self.warnings: list[str] = []
         self._path_function_sources: list[Source] = []
         self._path_function_files: list[InputFile] = []
         self._path_function_paths: list[str] = []
@@ -128,7 +127,7 @@ class SourceTables:
         )
         for index, is_excluded in exclusion_tests.items():
             check_refused_fields(source := sources[index])
-            self.warnings += check_column_names(self.file_connection, source, self.listings[index], [query], ())
+            check_column_names(self.file_connection, source, self.listings[index], [query])
             check_variable_input(self.file_connection, source, self._list_paths(index), is_excluded)
 
 
@@ -163,18 +162,13 @@ def _evaluate_variable(
 
 
 def check_column_names(
-    connection: duckdb.DuckDBPyConnection,
-    source: Source,
-    listing: Sequence[InputFile],
-    texts: Sequence[str],
-    output_names: Collection[str],
-) -> list[str]:
-    """Returns warnings."""
+    connection: duckdb.DuckDBPyConnection, source: Source, listing: Sequence[InputFile], texts: Sequence[str]
+) -> None:
     if not (listing and source.is_text):
-        return []
+        return
     names = {name for text in texts for name in list_column_references(text)}
     paths = (file.path for file in listing)
-    return get_format(source.format).check_column_names(connection, source, paths, names, output_names)
+    get_format(source.format).check_column_names(connection, source, paths, names)
 
 
 def create_source_table(

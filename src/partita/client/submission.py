@@ -1,6 +1,5 @@
 """Submits a request as a new job, or continues the identical job that an earlier submission left unfinished."""
 
-import logging
 import time
 from contextlib import suppress
 from typing import Literal, NamedTuple
@@ -43,7 +42,6 @@ from partita.storage.posix import PosixStorage
 from partita.storage.publish import is_publication_undone, read_replaceable_commit_id
 from partita.storage.submission import is_generated_job_id, list_open_job_ids, submit_job
 
-_logger = logging.getLogger(__name__)
 _MAX_PLANNING_COUNT = 3
 
 
@@ -98,8 +96,6 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
             break
     else:
         raise PlanningError(f"other jobs kept changing {script.output_path} during planning. Repeat the command.")
-    for warning in planned.job.warnings:
-        _logger.warning("warning: %s", warning)
     spec = planned.spec
     if spec.job_id in spec.earlier_writes:  # A Python program's retry can have another script, and would update twice.
         raise build_different_write_error(spec.job_id, spec.output_path)

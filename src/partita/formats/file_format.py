@@ -34,19 +34,13 @@ class FileFormat(ABC):
     def create_checker(self, connection: duckdb.DuckDBPyConnection, source: Source) -> FileChecker: ...
 
     def check_column_names(
-        self,
-        connection: duckdb.DuckDBPyConnection,
-        source: Source,
-        paths: Iterable[str],
-        script_names: Collection[str],
-        output_names: Collection[str],
-    ) -> list[str]:
-        """Raises PlanningError or returns a warning if the detected column names may be data.
+        self, connection: duckdb.DuckDBPyConnection, source: Source, paths: Iterable[str], script_names: Collection[str]
+    ) -> None:
+        """Raises PlanningError if the detected column names may be data.
 
-        script_names are the script's column references, and output_names its result columns, in lower case.
-        source.field_usage must describe that script.
+        script_names are the script's column references, in lower case.
         """
-        return []
+        return None
 
     def select_duckdb_options(self, source: Source) -> Mapping[str, str]:
         """Returns the pinned options that DuckDB's own reader accepts."""

@@ -712,8 +712,6 @@ class PlannedJob(Record, frozen=True):
     """The files of each source, in DuckDB's order."""
     variable_files: tuple[InputFile, ...] = ()
     """Those that SET VARIABLE has read or listed. They are not stored with the job."""
-    warnings: tuple[str, ...] = ()
-    """For the submitter. They are not stored either."""
 
     def omit_key_checks(self) -> "PlannedJob":
         """Returns the job without its last sources, those with is_key_check, whose files give no rows."""

@@ -35,23 +35,18 @@ class CsvFormat(TextFormat):
         return CsvChecker(connection, source)
 
     def check_column_names(
-        self,
-        connection: duckdb.DuckDBPyConnection,
-        source: Source,
-        paths: Iterable[str],
-        script_names: Collection[str],
-        output_names: Collection[str],
-    ) -> list[str]:
+        self, connection: duckdb.DuckDBPyConnection, source: Source, paths: Iterable[str], script_names: Collection[str]
+    ) -> None:
         """Refuses a first line of words that nothing proves to be a header."""
         dialect = parse_dialect_options(source.options)
         columns = source.columns[: len(dialect.header_names)]
         names = {fold_case(column.name) for column in columns}
         is_text = all(column.type == "VARCHAR" for column in columns)
         if not (source.call and dialect.header and is_text and names.isdisjoint(script_names)):
-            return []
+            return
         stated = StatedOptions(connection, source.call.options)
         if stated.header is not None or stated.names or not (header := find_unproven_header(paths, dialect)):
-            return []
+            return
         path, line = header
         raise PlanningError(
             f"input file {path} is unusable: {line} may be a row or a header, and the script names no such column. "
