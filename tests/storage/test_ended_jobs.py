@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -124,6 +125,12 @@ def test_ticket_stays_valid_during_routine_maintenance(store, output_path, tmp_p
     time.sleep(CLOCK_TICK_SECONDS)
     subprocess.run(command, shell=True, cwd=tmp_path, check=True)
     assert (commit_job(store, [1]).state, read_values(output_path)) == ("committed", [1])
+
+
+def test_job_commits_on_a_file_system_without_symbolic_links(storage, output_path, tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "symlink", mock.Mock(side_effect=OSError(errno.ENOSYS, "injected")))
+    assert commit_job(create_job(storage, "job", output_path), [1]).state == "committed"
+    assert not list(tmp_path.glob(".partita-*"))
 
 
 def interrupt_overwrite(storage, output_path):

@@ -1,5 +1,6 @@
 """The operations that the commit protocol needs from a shared file system."""
 
+import errno
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -10,6 +11,7 @@ from partita.model.errors import StorageUnavailableError
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+NO_SYMLINK_ERRNOS = (errno.EPERM, errno.ENOTSUP, errno.ENOSYS)
 _MIN_BATCH_FILE_COUNT = 1000
 _MAX_DIRECTORY_BATCH_COUNT = 4
 """Each batch lists the directory. More threads are slower (journal/metadata-operations.md)."""
@@ -119,7 +121,10 @@ class Storage(FileTree, Protocol):
         """Let the writers of the storage directory change a new, empty directory, which may lie outside it."""
 
     def create_null_link(self, path: str) -> None:
-        """Create a symbolic link to the null device if path is absent. Readers' globs skip it."""
+        """Create a symbolic link to the null device if path is absent. Readers' globs skip it.
+
+        A file system without symbolic links gets an empty file.
+        """
 
     def link(self, source: str, target: str) -> None:
         """Give a file a second name. Of several calls with one target, at most one takes effect."""

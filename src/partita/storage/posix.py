@@ -21,7 +21,7 @@ from partita.files.posix.revalidation import confirm_absence, is_absent_on_fuse,
 from partita.model.paths import join_path
 from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.file_modes import StorageWriters
-from partita.storage.interface import FileInfo, Item, Result
+from partita.storage.interface import NO_SYMLINK_ERRNOS, FileInfo, Item, Result
 
 _VERIFY_SIZE_BYTES = 8 << 20
 _READ_SIZE_BYTES = 256 << 10
@@ -174,8 +174,13 @@ class PosixStorage:
                 self._root._writers.share_new_directory(descriptor)
 
     def create_null_link(self, path: str) -> None:
-        with suppress(FileExistsError), self._locate(path) as (descriptor, relative_path):
-            os.symlink(os.devnull, relative_path, dir_fd=descriptor)
+        try:
+            with suppress(FileExistsError), self._locate(path) as (descriptor, relative_path):
+                os.symlink(os.devnull, relative_path, dir_fd=descriptor)
+        except OSError as error:
+            if error.errno not in NO_SYMLINK_ERRNOS:
+                raise
+            self.create_empty_file(path)
 
     def link(self, source: str, target: str) -> None:
         self._call_with_target(os.link, source, target, self)

@@ -17,7 +17,7 @@ from partita.model import thresholds
 from partita.model.errors import CorruptRecordError, FormatVersionError, StorageUnavailableError
 from partita.model.job import FORMAT_VERSION
 from partita.storage.crash_points import CrashPoint, reach_crash_point
-from partita.storage.interface import Storage, read_if_present, translate_storage_errors
+from partita.storage.interface import NO_SYMLINK_ERRNOS, Storage, read_if_present, translate_storage_errors
 from partita.storage.layout import EPOCHS_DIRECTORY, TEMPORARY_SUFFIX
 
 Value = TypeVar("Value")
@@ -26,7 +26,7 @@ _ZLIB_HEADER = b"\x78\x01"
 _LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
 _UNREADABLE_AFTER_READ_COUNT = 3
 _MAX_INLINE_BYTES = 4080
-_NO_INLINE_ERRNOS = (errno.ENAMETOOLONG, errno.EPERM, errno.ENOTSUP, errno.ENOSYS)
+_NO_INLINE_ERRNOS = (errno.ENAMETOOLONG, *NO_SYMLINK_ERRNOS)
 """An NFS server on XFS allows 1,024 bytes."""
 RECOMPUTABLE_RECORD_ERRORS = (CorruptRecordError, FormatVersionError)
 """The checksum does not cover the version, so an unknown version may be damage too."""
