@@ -176,6 +176,7 @@ The details behind [fuzzing.md](../docs/internals/fuzzing.md), for format versio
 | `orders` | Order-dependent readers of tables, with variables from them. Where the script leaves a table's order open, each reader must agree with `row_number() OVER ()`. |
 | `anchors` | Recursions whose anchor is empty, with steps that return rows even then |
 | `pipelines` | The steps of `selections`, with small joins and filters that can fail, as CTEs or as tables |
+| `variables` | The scripts of `scripts`, with variables from a table in any expression, in join keys and as patterns |
 | `nesting` | Many constructs inside each other, over partitioned, bucketed and drifting tables |
 
 ### Execution

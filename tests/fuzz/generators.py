@@ -17,7 +17,7 @@ from tests.fuzz.joins import JoinGenerator, create_join_tables
 from tests.fuzz.orders import OrderGenerator
 from tests.fuzz.queries import QueryGenerator, format_names
 from tests.fuzz.recursions import RecursionGenerator
-from tests.fuzz.scripts import ScriptGenerator
+from tests.fuzz.scripts import ScriptGenerator, VariableGenerator
 from tests.fuzz.selections import create_page_tables, generate_pipeline_query, generate_selection_query
 from tests.support.outputs import write_output_with_manifest
 
@@ -46,6 +46,7 @@ GENERATOR_NAMES = (
     "orders",
     "anchors",
     "pipelines",
+    "variables",
 )
 _ROTATION = (*GENERATOR_NAMES, "scalars", "scalars", "scalars", "aggregates", "types", "parquet", "parquet", "joins")
 
@@ -62,7 +63,7 @@ def create_query_source(
         create_generator, generate_query = _SELF_CONTAINED_GENERATORS[name]
         return lambda cursor, generator: generate_query(create_generator(cursor, directory, generator))
     dataset_generator = random.Random(f"dataset {dataset_index}")
-    if name in ("nesting", "outputs", "scripts", "recursions", "orders", "anchors"):
+    if name in ("nesting", "outputs", "scripts", "recursions", "orders", "anchors", "variables"):
         tables = create_tables(directory, dataset_generator)
         tables.append(
             _create_bucketed_table(directory / "bucketed", dataset_generator.choice(tables), dataset_generator)
@@ -73,6 +74,8 @@ def create_query_source(
             return lambda _, generator: RecursionGenerator(generator, tables).generate_empty_recursion()
         if name == "orders":
             return lambda _, generator: OrderGenerator(generator, tables).generate_script()
+        if name == "variables":
+            return lambda _, generator: VariableGenerator(generator, tables).generate_script()
         if name == "scripts":
             return lambda _, generator: ScriptGenerator(generator, tables).generate_script()
         generate = QueryGenerator.generate_query if name == "nesting" else QueryGenerator.generate_several_outputs

@@ -3,7 +3,8 @@
 from dataclasses import replace
 
 from tests.fuzz.case import Query
-from tests.fuzz.datasets import Relation
+from tests.fuzz.datasets import Field, Relation
+from tests.fuzz.expressions import ExpressionGenerator
 from tests.fuzz.queries import QueryGenerator, format_names
 
 _MAX_INSERTED_ROW_COUNT = 10_000
@@ -72,3 +73,42 @@ class ScriptGenerator(QueryGenerator):
         operands = [field.name for field in rows.fields if field.family == family]
         condition = f"WHERE {self._random.choice(operands)} <= getvariable('{name}')" if operands else ""
         self._store_rows(self._create_name("stored"), self._extend(rows, f"getvariable('{name}')", family, condition))
+
+
+class VariableGenerator(ScriptGenerator):
+    """Any expression of the later statements may read a variable that the job computes."""
+
+    _variables: tuple[Field, ...] = ()
+
+    def generate_script(self) -> Query:
+        rows = self._generate_leaf()
+        field = self._random.choice(rows.fields)
+        text = f"left(regexp_escape(left({field.name}::VARCHAR, 1)), 2)"
+        values = {"integer": "count(*) % 4", "text": f"{self._random.choice(['min', 'max'])}({text})"}
+        self._views.append(f"CREATE TEMP TABLE measured AS {rows.sql};")
+        self._views += [f"SET VARIABLE {name} = (SELECT {sql} FROM measured);" for name, sql in values.items()]
+        self._variables = (
+            Field("getvariable('integer')::BIGINT", "integer"),
+            Field("getvariable('text')::VARCHAR", "text"),
+        )
+        return super().generate_script() if self._random.random() < 0.4 else self.generate_query()
+
+    def _express(self, *relations: Relation) -> ExpressionGenerator:
+        return super()._express(*relations, Relation("", self._variables, 1))
+
+    def _generate_comparable_pair(self, left: Relation, right: Relation) -> tuple[str, str]:
+        if not self._variables or self._random.random() < 0.5:
+            return super()._generate_comparable_pair(left, right)
+        lengths = (f"strlen({self._random.choice(side.fields).name}::VARCHAR)" for side in (left, right))
+        first, second = (f"({length} + {self._random.choice(['1', self._variables[0].name])})" for length in lengths)
+        return first, second
+
+    def _generate_leaf(self) -> Relation:
+        rows = super()._generate_leaf()
+        if not self._variables or self._random.random() < 0.7:
+            return rows
+        text, pattern = f"{self._random.choice(rows.fields).name}::VARCHAR", self._variables[1].name
+        clause = self._random.choice(
+            ["", f"WHERE NOT regexp_matches({text}, '^' || {pattern})", f"WHERE {pattern} <> 'a'"]
+        )
+        return self._extend(rows, f"regexp_replace({text}, {pattern}, '_')", "text", clause)

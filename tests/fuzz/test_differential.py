@@ -25,7 +25,7 @@ REFUSED_SEEDS = {
     "recursions": {1, 2, 11, 16, 20},
 }
 DATA_ERROR_SEEDS = {"recursions": {15}}
-SEED_COUNTS = {"orders": 8, "anchors": 8, "pipelines": 8}
+SEED_COUNTS = {"orders": 8, "anchors": 8, "pipelines": 8, "variables": 8}
 
 
 @pytest.mark.parametrize("generator_name", GENERATOR_NAMES)

@@ -44,6 +44,15 @@ def open_input(item: ExchangeInput | FetchInput, pipeline: Pipeline) -> Exchange
     return pipeline.stack.enter_context(reader)
 
 
+def define_constant_macros(item: ExchangeInput, reader: ExchangeReader, cursor: Cursor) -> None:
+    """The macros belong to the database, so every cursor sees them. Hexadecimal text can hold a NUL character."""
+    for macro_name, column_name in item.constant_macros:
+        texts = [text for batch in reader.read_batches(ALL_KEYS) for text in batch[column_name].to_pylist()]
+        (text,) = texts or [None]  # A filter on the variable may have removed its row.
+        value = "NULL" if text is None else f"system.main.decode(system.main.unhex('{text.encode().hex()}'))"
+        cursor.connection.execute(f"CREATE OR REPLACE MACRO {macro_name}() AS CAST({value} AS VARCHAR)")
+
+
 class ExchangeSlice:
     """The rows of a reader in one key range. DuckDB may scan them any number of times, and may stop a scan early."""
 

@@ -28,7 +28,7 @@ from partita.execution.divided_sql import run_divided_step
 from partita.execution.exchange.format import ROUTING_KEY_FIELD, get_routing_keys
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import divide_key_range
-from partita.execution.exchange_input import ExchangeSlice, open_input
+from partita.execution.exchange_input import ExchangeSlice, define_constant_macros, open_input
 from partita.execution.external_sort import sort_batches
 from partita.execution.ledger import check_equal, checksum_batches
 from partita.execution.narrow_query import IndexedRelation, NarrowResult
@@ -97,6 +97,7 @@ class StageQuery:
         for item in self._stage.inputs:
             if isinstance(item, ExchangeInput):
                 self._readers[item] = open_input(item, pipeline)
+                define_constant_macros(item, self._readers[item], self._cursor)
             else:
                 positions = open_input(item, pipeline) if isinstance(item, FetchInput) else None
                 splits = tuple(task.file_splits[item.relation])

@@ -17,6 +17,8 @@ SMALL_RELATION_BYTES = 512 << 20
 """A relation that cannot exceed this size may go to a single task, or to every task."""
 ORDINAL_NAME = "__partita_ordinal"
 """Names the output of an Unnest that only counts the elements of its other lists."""
+TEXT_VARIABLE_NAME = "__partita_text_variable"
+"""Names the value of a VARCHAR variable that the job computes."""
 
 
 @dataclass(frozen=True, eq=False)

@@ -97,11 +97,18 @@ def _find_streamed_side(join: op.Join, context: PlanContext) -> int | None:
     """Returns the index of the child whose order survives join. A subquery's reader sees one correlated value."""
     if join.kind == "full":
         return None
-    if join.is_symmetric and isinstance(join.left, op.DomainScan):
+    if join.is_symmetric and _is_domain(join.left, context):
         return 1
-    if join.domain or isinstance(join.right, op.DomainScan) or is_lookup_join(join, context):
+    if join.domain or _is_domain(join.right, context) or is_lookup_join(join, context):
         return 0
     return 1 if is_reverse_lookup_join(join, context) else None
+
+
+def _is_domain(operator: op.Operator, context: PlanContext) -> bool:
+    """Whether operator returns the correlated values, possibly joined with variables."""
+    if isinstance(operator, op.Join) and is_lookup_join(operator, context):
+        return _is_domain(operator.left, context)
+    return isinstance(operator, op.DomainScan)
 
 
 def _add_total_order(operator: op.Operator, context: PlanContext) -> _OrderedRows:

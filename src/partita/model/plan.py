@@ -34,6 +34,7 @@ _FOOTER_ENTRY_COST_BYTES = 2000
 ROW_INDEX_COLUMN = "__partita_row_index"
 PART_VARIABLES = ("__partita_part_index", "__partita_part_count")
 """The DuckDB variables that hold QueryTask.row_part."""
+CONSTANT_MACRO_PREFIX = "__partita_constant_"
 ROW_PART_INPUT = 999
 """In place of the index of a divided input: the parts read the same inputs, and a filter divides the rows."""
 
@@ -317,6 +318,8 @@ class ExchangeInput(Record, frozen=True, tag="exchange"):
     """Set in the step of a recursion, which reads only the rows of these earlier iterations (recursion.py)."""
     is_required: bool = False
     """In such a step: the other partitioned inputs matter only at the routing keys of these rows."""
+    constant_macros: tuple[tuple[str, str], ...] = ()
+    """Pairs of a macro that the stage's SQL calls, and the VARCHAR column of this input's only row that it returns."""
 
 
 class FetchInput(Record, frozen=True, tag="fetch"):

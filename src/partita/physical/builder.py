@@ -83,6 +83,7 @@ from partita.optimizer.distribution.exchanges import INTERNAL_KEY_NAMES
 from partita.optimizer.distribution.fuse_exchanges import FusedExchanges, fuse_exchanges
 from partita.optimizer.estimates import estimate_bytes, estimate_width
 from partita.physical.column_bypass import plan_column_bypass
+from partita.physical.constant_patterns import bind_constant_patterns
 from partita.physical.divided_sql import (
     find_sorted_attributes,
     find_sorted_operands,
@@ -328,6 +329,7 @@ class StageBuilder:
         self, root: Operator, columns: NamedColumns, orders: Sequence[SortKey], routing_keys: Sequence[Attribute] = ()
     ) -> Stage:
         root, row_limit = plan_scan_limit(root)
+        root, macro_names = bind_constant_patterns(root, _is_input, self.context)
         inputs: dict[Operator, tuple[StageInput, Select]] = {}
         leaf, is_divisible = next(_find_inputs(root, not orders, is_divided=False), (root, False))
         root = add_part_filter(root, leaf, self.context) if is_divisible and row_limit is None else root
@@ -348,6 +350,7 @@ class StageBuilder:
                     is_required=not item.is_broadcast and is_required_input(root, operator, self.context),
                     can_widen_output=_can_widen_output(root, operator),
                     opaque_columns=find_opaque_columns(root, operator, outputs, output_keys),
+                    constant_macros=tuple((macro_names[a], n) for a, n in select.values.items() if a in macro_names),
                 )
             elif isinstance(item, ScanInput) and isinstance(operator, Scan):
                 names = find_null_tested_columns(root, operator, {*output_keys, *(a for a, _ in columns)})

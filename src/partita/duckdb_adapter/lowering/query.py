@@ -23,6 +23,7 @@ from partita.duckdb_adapter.lowering.output_order import apply_order_guarantee
 from partita.duckdb_adapter.lowering.reader_casts import apply_reader_casts
 from partita.duckdb_adapter.lowering.recursion import lower_recursive_cte, lower_recursive_reference
 from partita.duckdb_adapter.lowering.relation import Relation, select_columns
+from partita.duckdb_adapter.lowering.variables import join_condition_variables
 from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
 from partita.duckdb_adapter.types import read_type
@@ -35,6 +36,7 @@ from partita.ir.expressions import (
     append_orders,
     build_call,
     build_cast,
+    build_coalesce,
     build_infix,
     build_integer,
     build_null_test,
@@ -47,6 +49,7 @@ from partita.ir.expressions import (
 )
 from partita.ir.operators import (
     SMALL_RELATION_BYTES,
+    TEXT_VARIABLE_NAME,
     Constant,
     DomainScan,
     Filter,
@@ -72,7 +75,7 @@ from partita.ir.table_order import (
     concatenate_tables,
     mark_table,
 )
-from partita.ir.types import BIGINT, DOUBLE, ArrayType, DataType, ListType, get_fixed_width
+from partita.ir.types import BIGINT, DOUBLE, VARCHAR, ArrayType, DataType, ListType, get_fixed_width
 from partita.ir.widths import estimate_element_width
 from partita.model import thresholds
 from partita.model.errors import UnsupportedQueryError
@@ -90,12 +93,19 @@ def lower_table_queries(
     reference_counts = Counter(index for query in queries for index in _list_table_query_indexes(query))
     for index, query in reversed(list(enumerate(table_queries))):
         reference_counts.update(_list_table_query_indexes(query) if index in reference_counts else ())
+    nodes = (node for query in (*table_queries, *queries) if query.label for node in _walk_nodes(query.plan))
+    variable_indexes = {index for node in nodes for index in _list_variable_indexes(node)}
     relations: dict[int, Relation] = {}
     for index, query in enumerate(table_queries):
         if index not in reference_counts:
             context.notes.append(f"{query.label} does not run, because no output depends on it")
             continue
         relation = _lower_statement(query, relations, reader, context, is_table=True)
+        if index in variable_indexes and relation.attributes[0].type == VARCHAR:
+            # A later rule would remove a plain alias, and with it the name.
+            value = build_coalesce(relation.attributes)
+            operator, result = context.define_attribute(relation.operator, TEXT_VARIABLE_NAME, value)
+            relation = Relation(operator, (result,))
         is_deep = measure_depth(relation.operator) > thresholds.MAX_TABLE_DEPTH
         if is_deep or (reference_counts[index] > 1 and not should_recompute(relation.operator)):
             relation = replace(relation, operator=share_operator(relation.operator, context))
@@ -185,21 +195,31 @@ class _Lowering:
             case bound.Sample():
                 return self._lower_sample(node.sample_options, self.lower(node.children[0]))
         children = [self.lower(child) for child in node.children]
-        if children and self._tables:
+        condition_values: dict[Attribute, Relation] = {}
+        if self._tables and isinstance(node, bound.Filter | bound.ComparisonJoin | bound.AnyJoin):
+            condition_values = {value.attributes[0]: value for value in self._copy_variables(node)}
+        elif self._tables and children:
             children[0] = self._join_variables(node, children[0])
         if len(children) == 1 and _draws_random_values(node) and not has_free_domain(children[0].operator):
             operator, self._reader.row_id = add_row_id(children[0].operator, self._context)
             children[0] = replace(children[0], operator=operator)
         relation = self._lower_node(node, children)
         self._reader.row_id = None
+        if condition_values:
+            return replace(
+                relation, operator=join_condition_variables(relation.operator, condition_values, self._context)
+            )
         return relation
+
+    def _copy_variables(self, node: bound.Operator) -> list[Relation]:
+        """Returns the query of each variable that node reads, and makes the reader return the results of those."""
+        values = {index: self._tables[index].copy(self._context) for index in _list_variable_indexes(node)}
+        self._reader.variables = {index: value.attributes[0] for index, value in values.items()}
+        return list(values.values())
 
     def _join_variables(self, node: bound.Operator, child: Relation) -> Relation:
         """Adds the values of the variables that node reads to each row of child."""
-        self._reader.variables = {}
-        for index in _list_variable_indexes(node):
-            value = self._tables[index].copy(self._context)
-            self._reader.variables[index] = value.attributes[0]
+        for value in self._copy_variables(node):
             child = replace(child, operator=Join(child.operator, value.operator, "inner"))
         return child
 

@@ -7,7 +7,7 @@ from partita.duckdb_adapter.function_properties import can_fail
 from partita.ir.context import PlanContext
 from partita.ir.expressions import NULL_SAFE_EQUAL, Call, Expression, find_attributes
 from partita.ir.operators import Join, Operator, filter_operator, map_children
-from partita.ir.uniqueness import split_equality
+from partita.ir.uniqueness import is_unique, split_equality
 from partita.optimizer.estimates import estimate_row_count
 
 
@@ -16,11 +16,14 @@ def order_joins(root: Operator, context: PlanContext) -> Operator:
 
     A semi join among the inner joins may apply to any input that has the attributes which it tests.
     """
-    graph = _JoinGraph()
+    graph = _JoinGraph(context, keeps_scalar_filters=False)
     graph.add_operator(root)
+    if any(map(can_fail, graph.conditions)):
+        graph = _JoinGraph(context, keeps_scalar_filters=True)
+        graph.add_operator(root)
     has_choice = len(graph.inputs) > 1 and len(graph.inputs) + len(graph.semi_joins) > 2
     # In another order, a condition that can fail could see rows that the query had already removed.
-    if not has_choice or (any(map(can_fail, graph.conditions)) and not graph.has_cross_product):
+    if not has_choice or (any(map(can_fail, graph.conditions)) and not _has_cross_product(root, context)):
         return map_children(root, lambda child: order_joins(child, context))
     inputs = [map_children(operator, lambda child: order_joins(child, context)) for operator in graph.inputs]
     semi_joins = [replace(join, right=order_joins(join.right, context)) for join in graph.semi_joins]
@@ -42,23 +45,46 @@ def order_joins(root: Operator, context: PlanContext) -> Operator:
 
 @dataclass
 class _JoinGraph:
+    context: PlanContext
+    keeps_scalar_filters: bool
+    """A join with a single row stays one input, because its condition may be the guard of another one."""
     inputs: list[Operator] = field(default_factory=list)
     conditions: list[Expression] = field(default_factory=list)
     semi_joins: list[Join] = field(default_factory=list)
-    has_cross_product: bool = False
 
     def add_operator(self, operator: Operator) -> None:
         match operator:
+            case Join(is_symmetric=True) if self.keeps_scalar_filters and _is_scalar_filter(operator, self.context):
+                self.inputs.append(operator)
             case Join(kind="inner", asof_condition=None):
                 self.add_operator(operator.left)
                 self.add_operator(operator.right)
                 self.conditions += operator.conditions
-                self.has_cross_product |= not _has_key(operator)
             case Join(kind="semi", asof_condition=None) if not any(map(can_fail, operator.conditions)):
                 self.add_operator(operator.left)
                 self.semi_joins.append(operator)
             case _:
                 self.inputs.append(operator)
+
+
+def _is_scalar_filter(join: Join, context: PlanContext) -> bool:
+    """A cross product below join may need the other inputs of the graph for its equalities."""
+    return bool(join.conditions) and _has_scalar_side(join, context) and not _has_cross_product(join, context)
+
+
+def _has_scalar_side(join: Join, context: PlanContext) -> bool:
+    return any(is_unique(side, set(), context) for side in join.children)
+
+
+def _has_cross_product(operator: Operator, context: PlanContext) -> bool:
+    """A join with a single row does not count, because it needs no key."""
+    match operator:
+        case Join(is_symmetric=True):
+            is_cross_product = not _has_key(operator) and not _has_scalar_side(operator, context)
+            return is_cross_product or any(_has_cross_product(side, context) for side in operator.children)
+        case Join(kind="semi", asof_condition=None) if not any(map(can_fail, operator.conditions)):
+            return _has_cross_product(operator.left, context)
+    return False
 
 
 def _build_join(left: Operator, right: Operator, conditions: list[Expression]) -> Join:

@@ -1,11 +1,13 @@
 """Checks the stage graph, and that every SQL text that a task can run binds with the planned types."""
 
+import re
 from collections.abc import Iterator, Mapping, Sequence
 
 from partita.ir.engine import Engine
 from partita.ir.quoting import format_empty_relation
 from partita.model.errors import PlanningError
 from partita.model.plan import (
+    CONSTANT_MACRO_PREFIX,
     HOT_KEY_RELATION,
     POSITION_COLUMN,
     ROW_GROUP_ID_COLUMN,
@@ -103,6 +105,7 @@ def _list_exchange_queries(exchange: Exchange) -> Iterator[_Query]:
 def _check_query(owner: str, query: _Query, engine: Engine) -> None:
     sql, relations, columns = query
     sql = sql.replace(ITERATION_NUMBER_SQL, "0")  # To describe a query that advances a sequence, DuckDB runs it.
+    sql = re.sub(rf"{CONSTANT_MACRO_PREFIX}\d+\(\)", "CAST('' AS VARCHAR)", sql)
     definitions = ", ".join(
         f"{name} AS {format_empty_relation((c.name, c.type) for c in members)}" for name, members in relations.items()
     )

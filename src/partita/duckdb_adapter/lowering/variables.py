@@ -1,0 +1,94 @@
+"""Joins a variable that the job computes to the inputs whose columns a condition combines it with.
+
+An operand such as b.id + getvariable('step') then reads one input, so it can be a join key.
+"""
+
+from dataclasses import dataclass, field, replace
+
+from partita.duckdb_adapter.bound_expressions import COMPARISON_OPERATORS, refuse_construct
+from partita.duckdb_adapter.lowering.relation import Relation
+from partita.ir.context import PlanContext
+from partita.ir.expressions import Attribute, Call, Expression, find_attributes, split_conjuncts, substitute_attributes
+from partita.ir.operators import Filter, Join, Operator
+from partita.ir.sharing import make_repeatable
+
+
+def join_condition_variables(operator: Operator, values: dict[Attribute, Relation], context: PlanContext) -> Operator:
+    """The conditions of operator read the keys of values, each of which stands for the result of its one-row query."""
+    joiner = _VariableJoiner(list(operator.children), values, context)
+    match operator:
+        case Filter():
+            operator = replace(operator, predicates=joiner.rewrite_conditions(operator.predicates))
+        case Join():
+            operator = replace(
+                operator,
+                conditions=joiner.rewrite_conditions(operator.conditions),
+                in_comparisons=joiner.rewrite_conditions(operator.in_comparisons),
+                asof_condition=operator.asof_condition and joiner.rewrite_condition(operator.asof_condition),
+            )
+        case _:
+            raise refuse_construct("A variable from a table at this point")
+    return operator.replace_children(joiner.children)
+
+
+@dataclass
+class _VariableJoiner:
+    children: list[Operator]
+    values: dict[Attribute, Relation]
+    context: PlanContext
+    _copies: dict[Attribute, Attribute] = field(default_factory=dict)
+    """For the result of each joined copy of a query, its key in values."""
+
+    def __post_init__(self) -> None:
+        self.values = {
+            key: replace(value, operator=make_repeatable(value.operator, self.context))
+            for key, value in self.values.items()
+        }
+
+    def rewrite_conditions(self, conditions: tuple[Expression, ...]) -> tuple[Expression, ...]:
+        return tuple(self.rewrite_condition(term) for condition in conditions for term in split_conjuncts(condition))
+
+    def rewrite_condition(self, condition: Expression) -> Expression:
+        if not isinstance(condition, Call) or condition.name not in COMPARISON_OPERATORS.values():
+            return self._rewrite_value(condition, 0)
+        is_filter = len(self.children) == 1
+        if is_filter and not all(map(self._find_columns, condition.arguments)):
+            return self._rewrite_value(condition, 0)
+        operands = (self._rewrite_value(value, 0 if is_filter else i) for i, value in enumerate(condition.arguments))
+        return replace(condition, arguments=tuple(operands))
+
+    def _find_columns(self, value: Expression) -> set[Attribute]:
+        return set(find_attributes(value)) - self.values.keys()
+
+    def _rewrite_value(self, value: Expression, default_index: int) -> Expression:
+        """The variables go to the child that has the columns of value, or else to the child at default_index."""
+        columns = self._find_columns(value)
+        index = _find_child(self.children, columns)
+        index = default_index if index is None else index
+        for variable in (key for key in self.values if key in find_attributes(value)):
+            self.children[index], result = self._join_variable(self.children[index], variable, columns)
+            value = substitute_attributes(value, {variable: result})
+        return value
+
+    def _join_variable(
+        self, rows: Operator, variable: Attribute, columns: set[Attribute]
+    ) -> tuple[Operator, Attribute]:
+        is_inner_join = isinstance(rows, Join) and rows.is_symmetric and not rows.domain
+        if is_inner_join and (index := _find_child(list(rows.children), columns)) is not None:
+            if not (index == 0 and (result := self._find_copy(rows.children[1], variable))):
+                children = list(rows.children)
+                children[index], result = self._join_variable(children[index], variable, columns)
+                rows = rows.replace_children(children)
+            return rows, result
+        value = self.values[variable].copy(self.context)
+        self._copies[value.attributes[0]] = variable
+        return Join(rows, value.operator, "inner"), value.attributes[0]
+
+    def _find_copy(self, operator: Operator, variable: Attribute) -> Attribute | None:
+        """Returns the result of operator if that is a copy of the variable's query."""
+        results = (item for item in operator.attributes if self._copies.get(item) == variable)
+        return None if isinstance(operator, Join) else next(results, None)
+
+
+def _find_child(children: list[Operator], columns: set[Attribute]) -> int | None:
+    return next((index for index, child in enumerate(children) if set() < columns <= set(child.attributes)), None)
