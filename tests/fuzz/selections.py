@@ -58,6 +58,8 @@ _JOIN_STEPS = (
     "FROM {a} SEMI JOIN (SELECT url FROM {b} WHERE {predicate}) USING (url)",
     "FROM {a} ANTI JOIN (SELECT url FROM {b} WHERE id % 9 = 0) USING (url)",
     "FROM {a} WHERE id > (SELECT min(id) + 3 FROM {b})",
+    "WITH g AS (SELECT url, count(*) AS n, arg_max(text, id) AS text FROM {b} GROUP BY url) FROM {a} SEMI JOIN "
+    "(FROM g WHERE md5(text) NOT IN (SELECT md5(text) FROM g WHERE n = 1)) USING (text)",
 )
 _FAILING_FILTER_STEPS = (
     "FROM {a} WHERE length(text) / len(string_split(text, 'a')) > 12",

@@ -35,7 +35,7 @@ def run_query(table_directory, tmp_path):
         f"pages p FULL JOIN hosts h ON p.id - {STEP} = h.id * {STEP}",
         f"pages p RIGHT JOIN hosts h ON p.id + {STEP} = h.id",
         f"pages p, hosts h WHERE p.id - {STEP} = h.id * {STEP}",
-        f"pages p ASOF JOIN (SELECT DISTINCT host_id FROM hosts) h ON p.host_id = h.host_id AND p.id >= h.host_id * {STEP}",
+        f"pages p ASOF JOIN (SELECT id, host_id FROM hosts) h ON p.host_id = h.host_id AND p.id >= h.id * {STEP}",
         f"pages p WHERE EXISTS (FROM hosts h WHERE h.id + {STEP} = p.id)",
     ],
 )
@@ -68,3 +68,8 @@ def test_variable_is_a_constant_pattern(run_query, query):
 def test_padded_variable_is_no_constant_pattern(run_query):
     patterns = "(SELECT id, getvariable('pattern') AS pattern FROM hosts)"
     run_query(f"SELECT id, regexp_matches(language, pattern) AS is_match FROM pages LEFT JOIN {patterns} USING (id)")
+
+
+def test_variable_may_be_the_subject_of_between(run_query):
+    step = f"{STEP}::BIGINT"
+    run_query(f"SELECT id, {step} NOT BETWEEN 0 AND id AS is_outside FROM pages WHERE {step} BETWEEN host_id AND 9")

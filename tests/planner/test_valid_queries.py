@@ -70,3 +70,12 @@ def test_forced_fetch_does_not_exchange_range_boundaries_with_each_row(build_scr
     for exchange in plan.exchanges:
         names = [column.name for column in exchange.columns]
         assert len(names) == 1 or not any(name.startswith("boundaries") for name in names)
+
+
+def test_grouped_cte_with_a_fetched_key_may_be_read_under_not_in(tmp_path):
+    columns = "id, 'https://example.org/' || hash(id) % 3000 AS url, repeat(md5((id % 2500)::VARCHAR), 60) AS text"
+    duckdb.execute(f"COPY (SELECT {columns} FROM range(4000) t(id)) TO '{tmp_path}/pages.parquet'")
+    newest = f"SELECT url, count(*) AS n, arg_max(text, id) AS text FROM '{tmp_path}/pages.parquet' GROUP BY url"
+    query = f"WITH newest AS ({newest}) FROM newest WHERE md5(text) NOT IN (SELECT md5(text) FROM newest WHERE n = 1)"
+    run_script(script := f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert assert_matches_duckdb(script, tmp_path / "output")

@@ -240,6 +240,9 @@ class ExpressionReader:
             case "COMPARE_BETWEEN":
                 bounds = bound.decode_node(data, bound.BetweenData)
                 if bounds.lower_inclusive and bounds.upper_inclusive:
+                    if isinstance(value := arguments[0], Attribute):  # A variable. DuckDB binds a column in this way.
+                        tests = [build_infix(">=", [value, arguments[1]]), build_infix("<=", [value, arguments[2]])]
+                        return build_infix("AND", tests)
                     return Call("BETWEEN", arguments, BOOLEAN, ("(", " BETWEEN ", " AND ", ")"))
             case "COMPARE_IN" | "COMPARE_NOT_IN":
                 test = Call("IN", arguments, BOOLEAN, ("(", " IN (", *[", "] * (len(arguments) - 2), "))"))

@@ -105,8 +105,7 @@ class _OriginTracer:
                 unnest, ordinal = add_ordinal(replace(operator, child=child), self.context)
                 return unnest, (*origin, ordinal)
             case op.Project():
-                child, origin = self.trace_origin(operator.child)
-                return replace(operator, child=child, outputs=tuple(dict.fromkeys(operator.outputs + origin))), origin
+                return self._trace_projection(operator)
             case op.Join(is_fetch=True):
                 right, origin = self.trace_origin(operator.right)
                 return replace(operator, right=right), origin
@@ -128,6 +127,17 @@ class _OriginTracer:
             case op.Join(kind="inner" | "left", asof_condition=None) if not self.must_be_unique:
                 return self._trace_lookup(operator)
         return self._trace_unordered(operator) if self.must_be_unique else (operator, ())
+
+    def _trace_projection(self, project: op.Project) -> _Origin:
+        """A group key that project hides gets a new id, because a fetch above may define the old one again."""
+        child, origin = self.trace_origin(project.child)
+        hidden = set(project.child.attributes).difference(project.outputs)
+        keys = (a for a in origin if a in hidden and a.name not in (POSITION_COLUMN, op.ORDINAL_NAME))
+        copies = {key: self.context.copy_attribute(key) for key in keys}
+        origin = tuple(copies.get(attribute, attribute) for attribute in origin)
+        definitions = {**project.definitions, **{copy: key for key, copy in copies.items()}}
+        outputs = tuple(dict.fromkeys(project.outputs + origin))
+        return replace(project, child=child, outputs=outputs, definitions=definitions), origin
 
     def _trace_lookup(self, join: op.Join) -> _Origin:
         """A scalar subquery is a join with at most one match, which order_joins may have put on either side."""
