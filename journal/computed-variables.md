@@ -9,7 +9,8 @@ in join keys, guards and regular expressions.
 | Keep the join, and remove each of its effects | Chosen |
 
 - `lowering/variables.py` joins a copy of the variable to the lowest input that has the operand's columns. The operand then reads one
-  side, and can be a key.
+  side, and can be a key. The first version lost a guard such as `v <> '' AND id = v::INTEGER`, whose terms read different copies. The
+  fuzzer led to that, and a `WHERE` term on the variable alone now filters every copy.
 - `order_joins` keeps a filtering join with a single row in its place if any condition can fail, and no longer counts it as a cross product.
 - `physical/constant_patterns.py` replaces the variable in a pattern by a macro, which the task defines from its broadcast input.
   DuckDB's own variables belong to one connection and are NULL if unset, whereas a missing macro is an error.

@@ -1,6 +1,7 @@
 """Random scripts that create, extend, replace and drop tables, and set variables from them."""
 
 from dataclasses import replace
+from unittest import mock
 
 from tests.fuzz.case import Query
 from tests.fuzz.datasets import Field, Relation
@@ -95,6 +96,11 @@ class VariableGenerator(ScriptGenerator):
 
     def _express(self, *relations: Relation) -> ExpressionGenerator:
         return super()._express(*relations, Relation("", self._variables, 1))
+
+    def _add_guarded_cast(self, child: Relation, depth: int) -> Relation:
+        """DuckDB folds a guard on a variable, which then also protects casts outside its own WHERE clause."""
+        with mock.patch.object(self, "_variables", ()):
+            return super()._add_guarded_cast(child, depth)
 
     def _generate_comparable_pair(self, left: Relation, right: Relation) -> tuple[str, str]:
         if not self._variables or self._random.random() < 0.5:

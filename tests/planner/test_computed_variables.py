@@ -73,3 +73,9 @@ def test_padded_variable_is_no_constant_pattern(run_query):
 def test_variable_may_be_the_subject_of_between(run_query):
     step = f"{STEP}::BIGINT"
     run_query(f"SELECT id, {step} NOT BETWEEN 0 AND id AS is_outside FROM pages WHERE {step} BETWEEN host_id AND 9")
+
+
+@pytest.mark.parametrize("rows", ["pages p WHERE", "pages p, hosts h WHERE h.id = p.id + {0}::INTEGER AND"])
+def test_condition_on_a_variable_guards_its_cast(run_query, rows):
+    query = f"SELECT count(*) FROM {rows} {{0}} SIMILAR TO '[0-9]+' AND p.id = {{0}}::INTEGER"
+    run_query(query.format("getvariable('pattern')"))

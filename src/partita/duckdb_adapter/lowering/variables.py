@@ -6,15 +6,26 @@ An operand such as b.id + getvariable('step') then reads one input, so it can be
 from dataclasses import dataclass, field, replace
 
 from partita.duckdb_adapter.bound_expressions import COMPARISON_OPERATORS, refuse_construct
+from partita.duckdb_adapter.function_properties import can_fail, is_volatile
 from partita.duckdb_adapter.lowering.relation import Relation
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, Expression, find_attributes, split_conjuncts, substitute_attributes
-from partita.ir.operators import Filter, Join, Operator
+from partita.ir.expressions import (
+    Attribute,
+    Call,
+    Expression,
+    build_total_predicate,
+    contains_python_call,
+    find_attributes,
+    split_conjuncts,
+    substitute_attributes,
+)
+from partita.ir.operators import Filter, Join, Operator, filter_operator
 from partita.ir.sharing import make_repeatable
 
 
 def join_condition_variables(operator: Operator, values: dict[Attribute, Relation], context: PlanContext) -> Operator:
     """The conditions of operator read the keys of values, each of which stands for the result of its one-row query."""
+    values = {key: _guard_value(value, operator, context) for key, value in values.items()}
     joiner = _VariableJoiner(list(operator.children), values, context)
     match operator:
         case Filter():
@@ -31,6 +42,18 @@ def join_condition_variables(operator: Operator, values: dict[Attribute, Relatio
     return operator.replace_children(joiner.children)
 
 
+def _guard_value(value: Relation, operator: Operator, context: PlanContext) -> Relation:
+    """A filter on the variable alone may guard a cast of it, so it applies to every copy."""
+    predicates = operator.predicates if isinstance(operator, Filter) else ()
+    guards = [
+        build_total_predicate(term) if can_fail(term) else term
+        for predicate in predicates
+        for term in split_conjuncts(predicate)
+        if find_attributes(term) == set(value.attributes) and not (is_volatile(term) or contains_python_call(term))
+    ]
+    return replace(value, operator=filter_operator(make_repeatable(value.operator, context), guards))
+
+
 @dataclass
 class _VariableJoiner:
     children: list[Operator]
@@ -38,12 +61,6 @@ class _VariableJoiner:
     context: PlanContext
     _copies: dict[Attribute, Attribute] = field(default_factory=dict)
     """For the result of each joined copy of a query, its key in values."""
-
-    def __post_init__(self) -> None:
-        self.values = {
-            key: replace(value, operator=make_repeatable(value.operator, self.context))
-            for key, value in self.values.items()
-        }
 
     def rewrite_conditions(self, conditions: tuple[Expression, ...]) -> tuple[Expression, ...]:
         return tuple(self.rewrite_condition(term) for condition in conditions for term in split_conjuncts(condition))
