@@ -123,7 +123,7 @@ on a copy and 2,029 reused job ids. No cached attribute was ever stale, because 
 
 Seed 930091 with `--state --slow-writes --functions` misses the liveness deadline of 1,500 s, at b3147a14 too. One job has about 1,200 distinct tasks,
 the last stage runs on one unit of a resource, and 40% of the attempts keep waiting in fsync after the faults end. No task starts more than four times, and
-tasks still commit at the deadline. The deadline was left as it is.
+tasks still commit at the deadline. The deadline was left as it is. The cause was [a bug of the scheduler](bugs/bug-fsync-wait-splits-tasks.md).
 
 ## Campaigns of version 0.5.0
 

@@ -8,9 +8,9 @@ from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster
 
 
-def run_scan(directory, get_seconds):
+def run_scan(directory, get_seconds, sync_seconds=0, **config):
     """get_seconds receives the worker and the number of row groups. Returns the status and the longest attempt."""
-    cluster = FakeCluster(directory, replace(TEST_CONFIG, min_speculation_seconds=1e6))
+    cluster = FakeCluster(directory, replace(TEST_CONFIG, min_speculation_seconds=1e6, **config))
     for worker_id in "abcd":
         cluster.add_worker(worker_id, 1)
     cluster.submit_job(plans.build_scan_plan(), file_count=1, row_groups_per_file=1280)
@@ -22,10 +22,11 @@ def run_scan(directory, get_seconds):
             splits = start.assignment.task.file_splits["rows"]
             seconds = get_seconds(start.worker_id, sum(item.row_group_end - item.row_group_start for item in splits))
             elapsed_seconds = cluster.now - start_times.setdefault(attempt_id, cluster.now)
-            cluster.progress[attempt_id], max_seconds = elapsed_seconds / seconds, max(max_seconds, elapsed_seconds)
+            cluster.progress[attempt_id] = min(elapsed_seconds / seconds, 1)
+            max_seconds = max(max_seconds, elapsed_seconds)
             if attempt_id in stopped_ids:
                 cluster.fail_attempt(start, "aborted")
-            elif elapsed_seconds >= seconds:
+            elif elapsed_seconds >= seconds + sync_seconds:
                 cluster.finish_attempt(start)
         cluster.advance_time(1)
     return cluster.run_to_commit(), max_seconds
@@ -46,6 +47,17 @@ def test_fast_stage_is_not_split_for_one_slow_worker(tmp_path, slow_worker_ids):
 def test_fixed_cost_does_not_make_tasks_ever_smaller(tmp_path):
     status, _ = run_scan(tmp_path, lambda *_: 200)
     assert status.split_task_count == 4
+
+
+@pytest.mark.parametrize("sync_seconds", [100, 200])
+def test_stage_that_waits_in_fsync_is_not_split(tmp_path, sync_seconds):
+    status, _ = run_scan(tmp_path, lambda *_: 40, sync_seconds, max_task_bytes=800 * plans.ROW_BYTES)
+    assert status.stages[1].task_count > 8 and status.split_task_count == 0
+
+
+def test_slow_stage_is_split_although_it_waits_in_fsync(tmp_path):
+    status, _ = run_scan(tmp_path, lambda _, row_group_count: 2.5 * row_group_count, sync_seconds=100)
+    assert status.split_task_count > 0
 
 
 def test_stage_whose_first_batch_takes_minutes_is_split(cluster):

@@ -18,3 +18,7 @@ def test_guarantees_hold_with_slow_writes(monkeypatch) -> None:
     results = [run_schedule(seed, has_slow_writes=True, has_prefixes=bool(seed % 2)) for seed in range(60)]
     assert {result.seed: result.violation for result in results if result.violation} == {}
     assert attempt_counts[1] and attempt_counts[MAX_CONCURRENT_ATTEMPTS], attempt_counts
+
+
+def test_jobs_with_functions_and_slow_writes_meet_the_deadline() -> None:
+    assert run_schedule(930091, has_state=True, has_slow_writes=True, has_functions=True).violation is None

@@ -105,7 +105,7 @@ class TaskResizer:
 
     def _update_size_limit(self, task_set: TaskSet, running_tasks: Sequence[TaskState]) -> None:
         """A limit only rises once it is set: if tasks are slow for a fixed cost, smaller ones would look slower."""
-        timings = list(task_set.statistics.worker_timings)
+        timings = list(task_set.statistics.timings_without_sync)
         for task in running_tasks:
             if (seconds := _project_duration(task.attempts[0], self._context.now)) is not None:
                 timings.append((task.spec.slot_bytes, seconds))
@@ -132,11 +132,11 @@ def is_oversized(task: TaskState) -> bool:
 def _project_duration(
     running: RunningAttempt, now: float, min_seconds: float = _MIN_OBSERVATION_SECONDS
 ) -> float | None:
-    """Return None for an attempt that is new or blocked. The time before its first progress is a fixed cost."""
+    """Return None for an attempt that is new or blocked. Excludes the time before its first progress, and in fsync."""
     if running.first_progress is None or not running.progress or running.blocked_paths:
         return None
     observed_since, first_progress = running.first_progress
-    if now - running.progressed_at >= _SLOW_BATCH_SECONDS:
+    if now - running.progressed_at >= _SLOW_BATCH_SECONDS and not running.is_syncing:
         return (now - observed_since) / running.progress  # A lower bound: progress counts rows once they are read.
     seconds, share = running.progressed_at - observed_since, running.progress - first_progress
     return seconds / share if seconds >= min_seconds and share > 0 else None

@@ -215,7 +215,10 @@ class JobRun:
             statistics = task.task_set.statistics
             seconds = max(now - winner.started_at, 0 if task.spec.group else record.result.metrics.wall_seconds)
             statistics.timings.append((size_bytes, seconds))
-            statistics.worker_timings.append((size_bytes, record.result.metrics.wall_seconds or seconds))
+            worker_seconds = record.result.metrics.wall_seconds or seconds
+            statistics.worker_timings.append((size_bytes, worker_seconds))
+            sync_seconds = now - winner.progressed_at if winner.is_syncing else 0.0
+            statistics.timings_without_sync.append((size_bytes, min(worker_seconds, seconds - sync_seconds)))
             record_rewrite_outcome(task, winner, now)
         elif isinstance(record, TaskManifest) and (started_at := task.task_set.statistics.started_at):
             # The set's age decides which attempts commit a prefix, and an adopted attempt is older than this driver.

@@ -221,6 +221,8 @@ class SetStatistics:
     """Size and duration of the latest successful attempts."""
     worker_timings: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT))
     """The same without the time that their messages waited for the driver."""
+    timings_without_sync: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT))
+    """The worker_timings without the final wait in fsync, which smaller tasks would only repeat more often."""
 
     def estimate_seconds(self, size_bytes: int) -> float | None:
         """The duration of a task at the mean rate of the committed ones, if there are any."""
