@@ -109,6 +109,12 @@ RESUMED_OVERWRITE = [
 ]
 
 
+def build_resumed_overwrite(*observations: Observation) -> list[Event]:
+    """The reader makes observations after the resumption of job b, and before the absent path of its commit."""
+    index = RESUMED_OVERWRITE.index(SECOND_OUTPUT[1])
+    return [*RESUMED_OVERWRITE[:index], *observations, *RESUMED_OVERWRITE[index:]]
+
+
 def build_second_snapshot(job_id: str) -> Execution:
     return Execution(job_id, "snapshot0-00000000-ffffffff", 1, "second", 6)
 
@@ -175,6 +181,16 @@ VIOLATING_HISTORIES: dict[str, tuple[str, list[Event]]] = {
     "snapshot of an intact input": ("P3", [*UPDATES, build_second_snapshot("a")]),
     "updates not read": ("exactly once", UPDATES),
     "overwrite of an unseen commit": ("P1", [*EARLIER_OVERWRITE, build_command("b", "wait", 15, 30, 0)]),
+    "third job's output during a resumed overwrite": (
+        "P1",
+        build_resumed_overwrite(Observation("/out", "complete", 20.5, 20.5, job_id="c", commit_id="3")),
+    ),
+    "old output vanished and returned during a resumed overwrite": (
+        "P1",
+        build_resumed_overwrite(
+            Observation("/out", "absent", 20.2, 20.2), replace(COMPLETE, first_finished_at=20.5, last_started_at=20.5)
+        ),
+    ),
     "job not listed": ("job index", [*COMMITTED, build_listing(19)]),
     "job not indexed": ("job index", [UnindexedJobs(("a",))]),
     "listings remain": ("cleanup", [Leftovers(("/storage/jobs/a/listings",))]),

@@ -18,7 +18,7 @@ from partita.model.settings import JobSettings
 from partita.storage.crash_points import CrashPoint
 from partita.storage.job_store import JobStore
 from partita.worker.group_attempt import parse_group_id
-from tests.support.cluster import Cluster, Node, list_manifests, wait_until
+from tests.support.cluster import Cluster, Node, assert_no_integrity_failure, list_manifests, wait_until
 from tests.support.configured_driver import COSTLY_OPENS, start_configured_driver
 
 SLOT_COUNT = 4
@@ -33,6 +33,17 @@ CONFIG = COSTLY_OPENS | {
     "opens_per_second": 10**12,
 }
 SETTINGS = JobSettings(bucket_count=64, late_materialization="off", shuffle_compression="none")
+LOSE_MERGED_ROWS_ONCE = """
+import contextlib, msgspec
+from partita.worker import attempt
+
+def combine_results(task, plan, function=attempt.combine_results):
+    with contextlib.suppress(FileExistsError), open({path!r}, "x"):
+        task = msgspec.structs.replace(task, merges=())
+    return function(task, plan)
+
+attempt.combine_results = combine_results
+"""
 
 
 class GroupJob:
@@ -141,6 +152,18 @@ def test_killed_executor_repeats_only_its_subtask(cluster: Cluster, group_job: G
     group_job.assert_commits()
     assert cluster.wait_for_report(group_job.store).failed_attempt_count == 0
     wait_for_local_cleanup(cluster.directory)
+
+
+def test_ledger_mismatch_that_a_retry_repairs_is_logged(cluster: Cluster, group_job: GroupJob) -> None:
+    cluster.expects_integrity_failure = True
+    patch = LOSE_MERGED_ROWS_ONCE.format(path=str(cluster.directory / "fault"))
+    (cluster.directory / "sitecustomize.py").write_text(patch)
+    start_cluster(cluster, SLOT_COUNT, environment={"PYTHONPATH": str(cluster.directory)})
+    group_job.submit()
+
+    group_job.assert_commits()
+    with pytest.raises(AssertionError, match="the rows that a group merged are 0"):
+        assert_no_integrity_failure(cluster.drivers + cluster.workers)
 
 
 def test_group_of_a_killed_worker_runs_on_a_worker_of_one_slot(cluster: Cluster, group_job: GroupJob) -> None:

@@ -13,7 +13,7 @@ from partita.client.job import JobClient
 from partita.model.job import Cancellation
 from partita.storage.submission import generate_job_id
 from tests.faults.test_busy_driver import start_patched_node
-from tests.support.cluster import Cluster, Node, wait_until
+from tests.support.cluster import Cluster, Node, list_manifests, wait_until
 from tests.support.fault_job import SETTINGS, FaultJob
 
 USE_TWO_SCHEDULERS = """
@@ -27,6 +27,13 @@ config.build_config = lambda *items: replace(build_config(*items), min_leased_sl
 leases.choose_scheduler = lambda *_: next(indexes)
 """
 BREAK_PROCESS = "from partita.driver import scheduler_process; scheduler_process.__name__ = 'absent_module'"
+KEEP_LEASE = """
+def plan_moves(self, loads, now, function=leases.LeaseBalancer.plan_moves):
+    return function(self, loads, now) | ({{1: {{}}}} if 1 in loads and os.path.exists({path!r}) else {{}})
+
+leases.LeaseBalancer.plan_moves = plan_moves
+"""
+"""No worker leaves scheduler 1 while path exists."""
 
 CRASH_ON_JOB = """
 from pathlib import Path
@@ -113,15 +120,23 @@ def test_moved_worker_reports_its_attempt_to_the_earlier_scheduler(
     cluster: Cluster, job: FaultJob, tmp_path: Path
 ) -> None:
     (tmp_path / "other").mkdir()
-    other_job = FaultJob(tmp_path / "other", 1)
-    start_cluster(cluster, (0, 1), crash_point="task_before_link:stop:1")
+    other_job, marker_path = FaultJob(tmp_path / "other", 1), tmp_path / "keep-lease"
+    marker_path.touch()
+    start_cluster(cluster, (0, 1), KEEP_LEASE.format(path=str(marker_path)), crash_point="task_before_link:stop:1")
     store = cluster.submit_script(job.script, SETTINGS)
     executor_id = cluster.workers[0].wait_for_crash_point()
     other_store = cluster.submit_script(other_job.script, SETTINGS)
     assert JobClient(cluster.storage, other_store.read_spec()).wait().state == "committed"
+    assert cluster.workers[0].read_log("moving to another scheduler")[-1]["scheduler_index"] == 1
     os.kill(executor_id, signal.SIGCONT)
+    wait_until(
+        lambda: not any(stage.running_task_count for stage in cluster.get_job_status(store).stages), "the attempt ends"
+    )
+    status = cluster.get_job_status(store)
+    assert (status.committed_task_count, status.lost_attempt_count) == (len(list_manifests(store)), 0)
+    marker_path.unlink()
     report = cluster.wait_for_report(store)
-    assert (report.state, report.failed_attempt_count) == ("committed", 0)
+    assert (report.state, report.failed_attempt_count, report.lost_attempt_count) == ("committed", 0, 0)
     job.assert_exact_output()
     other_job.assert_exact_output()
     wait_until(lambda: [item.state for item in cluster.get_status().jobs] == ["committed"] * 2, "both jobs are listed")

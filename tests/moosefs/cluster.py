@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from partita.storage.posix import PosixStorage
-from tests.support.cluster import TIMEOUT_SECONDS, Node, wait_until
+from tests.support.cluster import TIMEOUT_SECONDS, Node, assert_no_integrity_failure, wait_until
 from tools.chaos import workload
 from tools.chaos.node_logs import read_node_events
 from tools.chaos.reader import observe_output
@@ -47,6 +47,7 @@ class MooseFsCluster:
             node.kill()
             lines = [line for line in node.log_path.read_text().splitlines() if '"debug"' not in line]
             print(f"--- {node.log_path.name}", *lines[-40:], sep="\n")
+        assert_no_integrity_failure(self.nodes.values())
 
     def run_command(self, *arguments: str, storage_directory: Path | None = None) -> subprocess.CompletedProcess[str]:
         command = ["partita", *arguments, f"--storage={storage_directory or self.storage_directory}"]

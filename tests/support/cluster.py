@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
@@ -24,8 +24,9 @@ from partita.model.job import JobHistory, TaskManifest
 from partita.model.settings import JobSettings
 from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.planner.planner import plan_job
-from partita.storage.crash_points import CRASH_MARKER_VARIABLE, CRASH_POINT_VARIABLE
+from partita.storage.crash_points import CRASH_MARKER_VARIABLE, CRASH_POINT_VARIABLE, CrashPoint
 from partita.storage.job_store import JobStore
+from partita.storage.layout import CLEANUP_PREFIX
 from partita.storage.mount import initialize_storage
 from partita.storage.publish import read_replaceable_commit_id
 from partita.storage.reports import read_status
@@ -51,6 +52,7 @@ class Node:
 
     def __init__(self, command: list[str], log_path: Path, environment: Mapping[str, str], crash_point: str | None):
         self.log_path = log_path
+        self.crash_point = crash_point and crash_point.partition(":")[0]
         self._marker_path = log_path.with_suffix(".crash")
         if crash_point is not None:
             environment = {**environment, CRASH_POINT_VARIABLE: crash_point, CRASH_MARKER_VARIABLE: self._marker_path}
@@ -101,8 +103,16 @@ class Node:
         return self.read_log(message)
 
 
+def assert_no_integrity_failure(nodes: Iterable[Node]) -> None:
+    """A retry, or the split of a group into tasks, can commit the right rows although a ledger did not balance."""
+    for node in nodes:
+        lines = node.log_path.read_text(errors="replace").splitlines()
+        failures = [line for line in lines if "integrity check failed" in line]
+        assert not failures, f"{node.log_path.name} has an unexpected integrity failure: {failures[0]}"
+
+
 class Cluster:
-    """Starts with no node. Leaving the context kills every node. Their logs stay in the directory."""
+    """Starts with no node. Leaving the context kills every node and checks its log, which stays in the directory."""
 
     def __init__(self, directory: Path, log_level: str = "debug", storage_directory: Path | None = None) -> None:
         self.directory = directory
@@ -112,13 +122,16 @@ class Cluster:
         self.client = DriverClient(self.storage)
         self.python_command = [sys.executable]
         """The interpreter, with any wrapper, of each node that is started from now on."""
+        self.expects_integrity_failure = False
         self._log_level = log_level
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         self.close()
+        if error_type is None and not self.expects_integrity_failure:
+            assert_no_integrity_failure(self.drivers + self.workers)
 
     def close(self) -> None:
         self.client.close()
@@ -194,8 +207,13 @@ class Cluster:
         return wait_until(read_final_status, "the job's report is stored")
 
     def wait_for_cleanup(self, job: JobStore) -> None:
+        """The cleanup creates a directory among the job's records before its rename, and removes it last."""
         path = self.storage.resolve_path(job.job_directory)
         wait_until(lambda: not os.path.exists(path), "the job directory is removed")
+        # No driver continues a cleanup that was interrupted after its rename.
+        if all(driver.crash_point != CrashPoint.CLEANUP_AFTER_RENAME for driver in self.drivers):
+            record_directory = Path(self.storage.resolve_path(job.record_directory))
+            wait_until(lambda: not any(record_directory.glob(f"{CLEANUP_PREFIX}*")), "the cleanup has ended")
 
     def list_executed_tasks(self) -> list[str]:
         """The task id of every attempt that any worker has started to execute."""

@@ -61,18 +61,28 @@ def _check_atomic_visibility(history: History) -> Iterator[str]:
 
 
 def _check_commit_durability(history: History) -> Iterator[str]:
-    """Every poll that starts after exit code 0 sees that job's output, until an overwrite is submitted or resumed."""
+    """Every poll that starts after exit code 0 sees that job's output, until an overwrite is submitted.
+
+    After an earlier overwrite is resumed, a poll may instead see its output, or the absent path that precedes it.
+    """
     for job in history.jobs.values():
         reported_times = [c.finished_at for outcome, c in history.list_outcomes(job.job_id) if outcome == "committed"]
         if not reported_times or job.writes_table or job.expected == "update":
             continue
         observations = history.observations[job.output_path]
         overwrite_times = [start for start, _ in history.list_overwrite_intervals(job.output_path)]
-        overwrite_times += history.list_overwrite_resumptions(job.output_path, job.job_id)
+        resumptions = history.list_overwrite_resumptions(job.output_path, job.job_id)
         end = min((start for start in overwrite_times if start > reported_times[0]), default=float("inf"))
-        for observation in observations:
+        for index, observation in enumerate(observations):
             is_later = observation.last_started_at > reported_times[0] and observation.first_finished_at < end
-            if is_later and observation.job_id != job.job_id:
+            if not is_later or observation.job_id == job.job_id:
+                continue
+            next_job_id = next((item.job_id for item in observations[index:] if item.result != "absent"), None)
+            if not any(
+                reported_times[0] < command.started_at <= observation.first_finished_at
+                for command in resumptions
+                if command.job_id == next_job_id
+            ):
                 yield f"{job.job_id} was reported committed, then its path held {observation.job_id or 'nothing'}"
         if not any(observation.job_id == job.job_id for observation in observations):
             yield f"{job.job_id} was reported committed, but no reader saw its output"

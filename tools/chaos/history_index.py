@@ -52,10 +52,10 @@ class History:
                 intervals.append((self.commands[job.job_id][0].started_at, min(ends)))
         return intervals
 
-    def list_overwrite_resumptions(self, output_path: str, excluded_job_id: str) -> list[float]:
-        """The starts of partita resume for the committed jobs with --overwrite. Each accepts the current commit."""
+    def list_overwrite_resumptions(self, output_path: str, excluded_job_id: str) -> list[Command]:
+        """The calls of partita resume for the committed jobs with --overwrite. Each accepts the current commit."""
         return [
-            command.started_at
+            command
             for job in self.jobs.values()
             if job.output_path == output_path and "--overwrite" in job.options and job.job_id != excluded_job_id
             for command in self.commands[job.job_id]

@@ -1,6 +1,7 @@
 """Runs the subtasks of groups on the slots that no other attempt needs."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -17,6 +18,8 @@ from partita.worker.pool import ExecutorPool
 
 _NEXT_ASSIGNMENT_SECONDS = 0.25
 """A slot that another attempt frees usually gets its next assignment in this time, which would abort a subtask."""
+
+_logger = logging.getLogger(__name__)
 
 
 class _Group(NamedTuple):
@@ -117,6 +120,9 @@ class GroupPool(ExecutorPool):
             return
         state, outcome = group.state, report.record or report.failure
         assert outcome is not None
+        if isinstance(outcome, AttemptFailure) and outcome.kind != "aborted":  # A retry hides it from the driver.
+            fields = {"job_id": state.attempt.job_id, "attempt_id": attempt_id, "kind": outcome.kind}
+            _logger.warning("subtask failed", extra=fields | {"reason": outcome.message})
         was_unfinished = state.outcome is None
         state.finish_subtask(attempt_id, outcome)
         if was_unfinished and state.outcome is not None:
