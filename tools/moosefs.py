@@ -46,7 +46,7 @@ _DELAYED_NETWORK_COMMANDS = f"""link set lo up
 tuntap add delay mode tun
 addr add 192.0.2.2 peer {NAMESPACE_ADDRESS} dev delay
 link set delay mtu 60000 txqueuelen 10000 up"""
-ACCEPTANCE_NAME = ".partita-accept-data-loss"
+ACCEPTANCE_NAME = ".accept-data-loss"
 """With this file in the root, Partita accepts servers that do not sync."""
 MASTER_PORT = 9421
 FIRST_CHUNKSERVER_PORT = 9422

@@ -11,7 +11,7 @@ from partita.files.posix.file_systems import find_mount, read_mount_table
 from partita.model.errors import UsageError
 from partita.storage.interface import Storage, translate_storage_errors
 
-ACCEPTANCE_NAME = ".partita-accept-data-loss"
+ACCEPTANCE_NAME = ".accept-data-loss"
 """A file of this name in the storage directory, or in a directory above it, disables the check."""
 _GET_CONFIG, _LIST_CHUNKSERVERS = 80, 500
 """Requests that need no session. The type of an answer is that of its request plus 1."""
