@@ -1,6 +1,6 @@
 # Bugs
 
-Each file has a bug's cause, fix and status. [The known issues](../../docs/known-issues.md) list those that are open.
+Each file has a bug's cause, fix and status. [The known issues](../../README.md#known-issues) list those that are open.
 
 - [An access ACL exposed the secret to the owning group](bug-access-acl.md)
 - [A retried append was applied twice if its function used a pydantic model](bug-addresses-in-code-digest.md)

@@ -16,8 +16,9 @@ def test_version_is_that_of_the_package_and_of_the_latest_release_in_the_changel
 
 
 def test_known_issues_and_expected_failures_name_the_same_test_files():
-    page = ROOT / "docs/known-issues.md"
-    rows = [line for line in page.read_text().splitlines() if line.startswith("| ") and not line.endswith("| NAME |")]
+    page = ROOT / "README.md"
+    section = page.read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    rows = [line for line in section.splitlines() if line.startswith("| ") and not line.endswith("| NAME |")]
     documented_paths = set()
     for row in rows:
         match = re.search(r"\| \[?`(\w+)`(?:\]\((\S+)\))? \|$", row)
