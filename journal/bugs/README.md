@@ -5,13 +5,18 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [An access ACL exposed the secret to the owning group](bug-access-acl.md)
 - [A retried append was applied twice if its function used a pydantic model](bug-addresses-in-code-digest.md)
 - [`string_agg` above a small global window ran out of memory](bug-aggregate-above-small-window.md)
+- [An Arrow result of the wrong type became NULL](bug-arrow-result-becomes-null.md)
+- [map_batches committed NULL for names that differ only in case](bug-batch-schema-case-variants.md)
 - [A yes/no column was taken for country codes](bug-boolean-named-like-a-code.md)
 - [A published job ended as unknown on full storage](bug-cache-timeout-on-full-storage.md)
 - [A job could not be cancelled on a full MooseFS](bug-cancel-on-full-moosefs.md)
+- [A finished local job blocked its output path](bug-cancelled-local-job-blocks-path.md)
 - [Columns whose names differ only in case were swapped](bug-case-variant-columns.md)
 - [An invalid value fails a job although a join discards its row (open)](bug-cast-below-join-filter.md)
 - [A chain of 80 cleaning steps was refused](bug-chained-ctes-refused.md)
+- [A rollback had no effect on a version with a checkpoint](bug-checkpoint-keeps-discarded-version.md)
 - [A checkpoint without statistics failed every refresh](bug-checkpoint-without-statistics.md)
+- [Checks that missed their fault](bug-checks-that-missed-their-fault.md)
 - [A registry of classes held each class twice](bug-class-registry-duplicated.md)
 - [Planning a chain of cleaning steps seemed to hang](bug-cleaning-steps-planning-time.md)
 - [A job's cleanup made the next job's input count as changed](bug-cleanup-prevents-reuse.md)
@@ -33,6 +38,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A correlated `ORDER BY ... LIMIT` lost its order](bug-correlated-limit-order.md)
 - [A window in a correlated subquery lost the order below it](bug-correlated-window-order.md)
 - [The parents of an output ignored the submitter's umask](bug-created-parents-umask.md)
+- [A cast of a CSV column was wrong beside a list aggregate of a hive key](bug-csv-cast-beside-list-aggregate.md)
 - [The `columns` option disabled the check of CSV guesses](bug-csv-columns-guess.md)
 - [Comment lines above a CSV header dropped the first rows](bug-csv-comments-and-skip.md)
 - [The first CSV file's dialect dropped rows of later files](bug-csv-inherited-dialect.md)
@@ -52,24 +58,31 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [One flipped bit made the driver ignore a job](bug-damaged-record-version.md)
 - [A dataset had the columns of other files than its job read](bug-dataset-columns.md)
 - [A dataset's relative path followed a later chdir](bug-dataset-follows-chdir.md)
+- [to_arrow and map_batches hid the input from the job's checks](bug-dataset-hides-input-checks.md)
 - [Month-first dates were read day-first in some files](bug-date-orders.md)
+- [A datetime was rejected for a timestamp in seconds, milliseconds or nanoseconds](bug-datetime-for-timestamp-unit.md)
 - [Decorators of cachetools, toolz and pydantic prevented storing a function](bug-decorator-objects-refused.md)
 - [An append repeats the unchanged branch of a deduplicated union](bug-deduplicated-union-appended-twice.md)
 - [A default ACL overrode the submitter's umask](bug-default-acl-umask.md)
+- [A DEFAULT read a column of the inserted rows](bug-default-reads-column.md)
 - [The driver's check of a bad input file had no deadline](bug-defect-check-without-deadline.md)
 - [Two parts of the Delta protocol were read too literally](bug-delta-paths-and-type-changes.md)
 - [A dictionary page larger than a task's memory failed the job](bug-dictionary-page-memory.md)
 - [A directory omitted compressed and upper-case files](bug-directory-extensions.md)
 - [Two permission fixes granted too much](bug-directory-owners.md)
 - [A directory read converted copies of its files](bug-directory-reads-copies.md)
+- [Erased rows stayed in the files of discarded versions](bug-discarded-versions-keep-erased-rows.md)
 - [A diverged copy beside a moved table turns a commit into a failure](bug-diverged-table-copy.md)
 - [No standby replaced a driver that could not write](bug-driver-cannot-write.md)
 - [No standby replaced a driver that only workers could not reach](bug-driver-unreachable-for-workers.md)
+- [A recursion with an empty anchor returned wrong rows](bug-empty-anchor.md)
 - [Empty and header-only CSV files failed jobs](bug-empty-csv-files.md)
 - [A union lost the columns of an empty partitioned output](bug-empty-output-columns.md)
 - [One empty output hid the hive keys of all others](bug-empty-partitioned-output.md)
+- [An empty secret admitted any peer](bug-empty-secret.md)
 - [Two equal datasets in one query had one name](bug-equal-datasets-share-alias.md)
 - [Two local runs on machines with one host name share a storage directory (open)](bug-equal-host-names.md)
+- [Erased partition values stay in a table's log (open)](bug-erased-values-in-log.md)
 - [`on_error="null"` misjudged two kinds of error](bug-error-classification.md)
 - [An exact result of a large integer failed the job](bug-exact-large-integer-fails.md)
 - [A storage directory that is restored or exchanged](bug-exchanged-storage-directory.md)
@@ -78,8 +91,10 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A command exited with 2 instead of 5 during a remount](bug-exit-code-during-remount.md)
 - [A function's thread could not open the function's files](bug-file-path-in-thread.md)
 - [An update of an absent output had no precondition](bug-first-in-place-update.md)
+- [The first update of a text output deleted the rows of another job](bug-first-text-update.md)
 - [A forced fetch exchanged the range boundaries with every row](bug-forced-fetch-hang.md)
 - [Cleanup deleted other programs' files](bug-foreign-files-deleted.md)
+- [A wait in fsync made tasks smaller](bug-fsync-wait-splits-tasks.md)
 - [A full join failed again on an invalid key beside an empty side](bug-full-join-key-unguarded.md)
 - [Two commands failed on a full file system](bug-full-storage-commands.md)
 - [A changed function was reported as the committed job of 0.5.0](bug-function-ignored-after-upgrade.md)
@@ -87,10 +102,12 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A scalar function received timestamps in the worker's time zone](bug-function-time-zone.md)
 - [Without a free inode, gc freed nothing](bug-gc-without-inodes.md)
 - [The second retry with a generated job id published an unknown job again](bug-generated-id-unknown-outcome.md)
+- [A generator took a `.gz` file of 0 bytes for one without rows](bug-generator-accepts-empty-archive.md)
 - [A glob omitted the target of an earlier COPY](bug-glob-covers-earlier-copy.md)
 - [A glob omitted an output that is named like a file](bug-glob-omits-output.md)
 - [Another program's glob omitted an output during `--overwrite`](bug-glob-omits-replaced-output.md)
 - [A file pattern over a Delta table committed a part of its rows](bug-glob-over-table.md)
+- [Another program's glob read a replaced output of several `COPY` statements](bug-glob-read-replaced-member.md)
 - [A glob read both an output and its linked input](bug-glob-reads-linked-input.md)
 - [A glob read part of an output that it matched by name](bug-glob-reads-part-of-output.md)
 - [A recursive glob over a table returned wrong rows](bug-glob-reads-table.md)
@@ -98,15 +115,19 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [The removal of a guard directory deleted other programs' files](bug-guard-removal-deletes-foreign-file.md)
 - [A hard-link snapshot committed a refused table version](bug-hard-link-snapshot.md)
 - [A cached failed lookup makes a committed task run again (partly open)](bug-hidden-task-record.md)
+- [A hive key changed with its detected type](bug-hive-key-changed.md)
 - [The file of hot-key values has mode 620](bug-hot-key-file-mode.md)
+- [An erased URL stayed in the job history as a hot key](bug-hot-key-survives-erasure.md)
 - [A window over a hot key of wide rows exhausted the task's memory](bug-hot-key-window.md)
 - [A text file's integer was rounded beside a UBIGINT column](bug-hugeint-beside-ubigint.md)
 - [Unsigned 64-bit ids of a text file were written as DOUBLE](bug-hugeint-output-rounded.md)
 - [A hung mount with an output's former inputs delays a job](bug-hung-input-mount.md)
 - [Idle connections used up the driver's descriptors](bug-idle-connections.md)
 - [A row that DuckDB drops under ignore_errors was kept](bug-ignored-errors-unused-column.md)
+- [Several results were changed by a cast](bug-inexact-result-casts.md)
 - [An input column replaced the origin of a table's rows](bug-input-column-hides-row-group-id.md)
 - [The readers of one job saw different moments](bug-inputs-at-different-moments.md)
+- [INSERT ... VALUES lost its order, or was refused for a random value](bug-inserted-values-rewritten.md)
 - [Stored code and a worker's module had separate global variables](bug-installed-module-globals.md)
 - [The environment, random generators and sentinels were copied into a job](bug-installed-objects-copied.md)
 - [A stored set found none of its instances](bug-instance-keys-lost.md)
@@ -114,10 +135,13 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [The content check called intact CSV files bad](bug-intact-csv-check.md)
 - [The diagnosis of a failed task called intact files bad](bug-intact-file-probe.md)
 - [An interrupted local run undid a later commit, or reported an absent output](bug-interrupted-local-publication.md)
+- [A local job ran on after Ctrl-C](bug-interrupted-submission-commits.md)
 - [A job id was taken for a retry although its relative paths named other files](bug-job-id-in-another-directory.md)
+- [A committed id missed the rows that a smaller deletion vector restored](bug-job-id-misses-restored-rows.md)
 - [`partita_jobs` omitted a job that a new driver only published](bug-job-metric-after-takeover.md)
 - [Six wrong figures on a job's page](bug-job-page-figures.md)
 - [An invalid join key failed a job although the other side was empty](bug-join-key-with-empty-side.md)
+- [A cluster's planner crashed on a join, a text filter and a deduplication](bug-join-reduction-below-broadcast.md)
 - [`--json` printed invalid JSON](bug-json-escapes.md)
 - [JSON timestamps of mixed formats differ from DuckDB](bug-json-timestamp-formats.md)
 - [`records = false` failed on a key named `json`](bug-json-whole-value-key.md)
@@ -126,7 +150,9 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A job ran out of memory although an idle worker had enough](bug-larger-worker-never-tried.md)
 - [A paused cleanup removed the directory of a new job](bug-late-cleanup.md)
 - [The modification time of a committed file changed](bug-late-modification-time.md)
+- [Requests of an ended job changed a new table in S3](bug-late-s3-requests.md)
 - [A task committed the rows of an input that was being overwritten](bug-late-write-report.md)
+- [A statement saw the names of later statements](bug-later-name-changes-statement.md)
 - [A subquery's `ORDER BY` did not pass `unnest` in `FROM`](bug-lateral-unnest-loses-order.md)
 - [An overwrite never ended if its output became a symbolic link loop](bug-link-loop-blocks-overwrite.md)
 - [A list result was converted under an inferred type](bug-list-result-type-inferred.md)
@@ -163,6 +189,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Unnamed retries that were refused, applied twice or reported wrongly](bug-misjudged-retries.md)
 - [A missing model file became NULL in every row](bug-missing-model-becomes-null.md)
 - [A missing mount made a client take a job for removed](bug-missing-mount-hides-job.md)
+- [A misspelled --var name was ignored](bug-misspelled-variable.md)
 - [Durations of different units were merged](bug-mixed-duration-units.md)
 - [Assignments to a module's attributes were lost, and new subclasses were not listed](bug-module-attributes-and-new-subclasses.md)
 - [A local module and its functions had separate global variables](bug-module-globals-split.md)
@@ -170,6 +197,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A valid CSV file of multi-line text was called unusable](bug-multiline-csv.md)
 - [A named tuple's fields were swapped, and two valid functions failed](bug-named-tuple-and-row-errors.md)
 - [A named tuple whose method named an instance failed to load](bug-named-tuple-constant.md)
+- [An Arrow function received a UHUGEINT as a negative number](bug-negative-uhugeint-argument.md)
 - [The night test's events depended on its temporary paths](bug-night-test-events.md)
 - [A nightly retention filter was refused after its first night](bug-nightly-retention-refused.md)
 - [A nightly in-place update ignored new rows](bug-nightly-update-refused.md)
@@ -180,6 +208,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [The union field of a NULL struct was not NULL](bug-null-struct-union-field.md)
 - [A scalar function could not return a NumPy number](bug-numpy-scalar-result.md)
 - [Two commands failed after a change of the user or umask](bug-other-umask-or-user.md)
+- [A second mount hid an update in place](bug-output-behind-second-mount.md)
 - [An output below `state/` was evicted](bug-output-in-state-directory.md)
 - [An output inside a Delta table was accepted](bug-output-inside-table.md)
 - [A failed overwrite left a committed output in its backup directory](bug-output-left-in-backup.md)
@@ -195,39 +224,50 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A paused subprocess of the driver held jobs in their commit](bug-paused-subprocess.md)
 - [The refusal after chmod -R told the next batch to use an earlier job's id](bug-permission-change-advice.md)
 - [Unfinished jobs of 0.5.0 would keep its wrong plans](bug-plans-of-last-release.md)
+- [Rows beyond number 2^32 of a file took the positions of the next file](bug-position-overflow.md)
 - [A refresh failed for good after a prefix and the loss of a retained run](bug-prefix-of-a-group.md)
 - [Another user could not restart a cluster that was started with umask 077](bug-private-node-records.md)
 - [A job with umask 077 failed without naming the cause](bug-private-umask-message.md)
 - [A job never ended if the disk filled after its commit intent](bug-publication-on-full-disk.md)
 - [A concurrent job published a retained run after a purge](bug-purged-run-published-again.md)
+- [The string of `query()` read a file instead of the CTE with its name](bug-query-string-ignores-cte.md)
 - [`query_table([...], 'false')` matched columns by name](bug-query-table-flag.md)
 - [`query_table` over a file failed in the main query](bug-query-table-in-main-query.md)
 - [A quota during a table's commit gave an unknown outcome](bug-quota-reported-as-moved-table.md)
 - [Two readers that give other rows had one fingerprint](bug-reader-fingerprint-omits-options.md)
+- [Some patterns of a reader omitted an output that was being replaced](bug-reader-omits-replaced-output.md)
 - [One I/O error applied an update twice](bug-realpath-ignores-errors.md)
 - [0.5.0 called the records of 0.6.0 corrupt](bug-records-called-corrupt.md)
 - [A refresh trusted damaged bytes of the table](bug-refresh-copies-damaged-values.md)
+- [A refresh keeps a damaged page (open)](bug-refresh-keeps-damaged-page.md)
 - [A refresh reuses a lost table file](bug-refresh-reuses-lost-file.md)
 - [Some appends of missing rows are refused on a new storage directory](bug-refused-anti-join-appends.md)
 - [An update that planning refused reported an earlier night's commit](bug-refused-update-reports-commit.md)
 - [A table stores the lengths and scores of rejected rows](bug-rejected-row-measures.md)
 - [A remount turned a lost conflict into an unknown outcome](bug-remount-makes-conflict-unknown.md)
 - [A commit recreated the directory of a removed table](bug-removed-table-recreated.md)
+- [Renaming the calls of a table variable missed some, and showed in values](bug-renamed-variable-calls.md)
 - [An intact table was called damaged if a commit repeated an appId](bug-repeated-app-id.md)
 - [A repeated map key changed the other fields of its struct](bug-repeated-map-key.md)
 - [Two retries ignored missing evidence](bug-replaced-creation-reported.md)
 - [A replaced file with equal size and time kept its old rows](bug-replaced-input-same-time.md)
+- [`--max-bad-files` skipped an output that was being replaced](bug-replaced-output-skipped.md)
 - [`--max-deleted-rows` counted rows that were only written again](bug-replaced-rows-count-as-deleted.md)
 - [A replaced schema sample changed the dates of other files](bug-replaced-schema-sample.md)
 - [The guard of an overwrite could stay for ever, or be skipped](bug-replacement-guard-gaps.md)
 - [A takeover reset a job's start time](bug-report-after-takeover.md)
 - [A restored overwrite that had been cancelled replaced a later job's output](bug-restore-revives-cancelled-job.md)
+- [A restored job that had committed was cancelled or expired](bug-restored-job-cancelled-after-commit.md)
 - [A restored job was cancelled although it had committed](bug-restored-job-is-cancelled.md)
+- [A restored job uploaded erased rows again](bug-restored-job-uploaded-rows.md)
+- [A restored overwrite put the replaced output back](bug-restored-overwrite-recreated-output.md)
 - [A restored storage directory applied committed jobs again](bug-restored-storage.md)
+- [A restored ticket, or none, let a cancelled job commit](bug-restored-ticket.md)
 - [The check of results rejected valid values and missed inexact ones](bug-result-check-errors.md)
 - [resume lost rows after a rotation of files with equal size and time](bug-resume-after-rotation.md)
 - [A resumption mixed two moments of the input](bug-resume-other-readers.md)
 - [`resume` with a replaced file misjudged the other inputs](bug-resume-table-versions.md)
+- [`resume --detach` exited with 0 without resuming](bug-resume-without-mount.md)
 - [A resumed overwrite kept conflicting behind a stale cache](bug-resumed-overwrite-stale-cache.md)
 - [An unnamed write was applied again after `resume` with a repaired file](bug-resumed-write-applied-twice.md)
 - [Retries of an earlier release's jobs lost or doubled rows](bug-retries-after-upgrade.md)
@@ -238,10 +278,18 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [The retry of a failed job kept the old value of a variable](bug-retry-keeps-stale-variable.md)
 - [The check of unnamed retries refused ordinary jobs, and missed three retries](bug-retry-refusals-and-gaps.md)
 - [A retry was refused after its mount had been missing for one call](bug-retry-refused-without-mount.md)
+- [A repeated command committed a cancelled job after a restore](bug-retry-resumed-cancelled-job.md)
 - [A rewrite committed over a damaged log, whose repair then doubled the rows](bug-rewrite-over-damaged-log.md)
 - [Root's commands left files that the cluster's user could not read](bug-root-owned-records.md)
 - [Large integers were rounded if two columns fed one output column](bug-rounded-integers-of-two-columns.md)
+- [A grouped CTE that was read under `NOT IN` was refused](bug-row-id-exposes-fetched-key.md)
 - [A running job read two contents of one file](bug-running-job-mixes-contents.md)
+- [A table's first version in S3 committed without its files](bug-s3-first-version-without-files.md)
+- [An S3 directory with a marker object was read as one empty file](bug-s3-marker-hides-directory.md)
+- [An S3 outage failed a full refresh instead of stalling it](bug-s3-outage-failed-full-refresh.md)
+- [`resume` of an unknown S3 commit was unknown again](bug-s3-resume-stayed-unknown.md)
+- [A table was committed at the URL of an existing object](bug-s3-table-below-object.md)
+- [A timeout of the planner's sample changed the shuffle of shards](bug-sample-changes-shuffle.md)
 - [A sample gave its rows the random values of other rows](bug-sample-random-values.md)
 - [Planning did not end on a costly sampled expression](bug-sampled-similarity.md)
 - [A function could not load a saved model that names a class of the program](bug-saved-model-not-loaded.md)
@@ -258,19 +306,23 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A full or removed spill directory failed jobs](bug-spill-disk.md)
 - [A damaged staged log entry was published, and a removed one stalled its job for ever](bug-staged-entry-damage.md)
 - [A lost or damaged staged output was reported as committed](bug-staged-output-damage.md)
+- [gc expired a job that had just failed](bug-stale-driver-clock.md)
 - [Workers with a stale mount made a job skip an intact file](bug-stale-workers-skip-intact-file.md)
 - [A new driver restarts the stall timeout (fixed unless the driver cannot write)](bug-stall-timeout-restarts.md)
 - [Commands on a copy of a storage directory reached the original's nodes](bug-storage-copy.md)
 - [Ordinary definitions changed or failed in a job](bug-stored-definitions-changed.md)
 - [Stored `msgspec.Struct` and `Enum` classes lost parts of their definition](bug-stored-struct-and-enum-classes.md)
 - [The hash of a string differed between workers](bug-string-hash-seed.md)
+- [A struct field whose name differed in case became NULL](bug-struct-field-case.md)
 - [Three suspected faults of storage directories](bug-suspected-storage-faults.md)
 - [A bare `except` swallowed a function's timeout](bug-swallowed-timeout.md)
 - [A backup beside a moved table turned a commit into a failure](bug-table-backup-outcome.md)
 - [Three late events misled a table's commit or vacuum](bug-table-commit-evidence.md)
 - [A table forgot the id of a committed job](bug-table-forgets-job-id.md)
+- [Readers of a table disagreed on its order](bug-table-order.md)
 - [A table lost its owner after another program's commit](bug-table-owner-lost.md)
 - [Many filters or columns were refused only for a Delta table](bug-table-plan-depth.md)
+- [A table overwrite that listed its own log needed no job id](bug-table-reads-own-log.md)
 - [No driver could start or take over on a full file system](bug-takeover-on-full-disk.md)
 - [Detected types changed values of text files](bug-text-values-changed.md)
 - [A thread pool hangs after a temporary memory limit (open)](bug-thread-pool-start-hangs.md)
@@ -278,12 +330,14 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Three constructs lost the order that breaks ties](bug-tie-order.md)
 - [`to_arrow` lost the order of a result](bug-to-arrow-loses-order.md)
 - [The NULL of a transient error was reused by later jobs](bug-transient-null-is-reused.md)
+- [TRY turned every invalid result into NULL](bug-try-hides-invalid-result.md)
 - [TRY turned a worker's fault into NULL](bug-try-suppresses-worker-fault.md)
 - [Instances of a stored class and of the worker's copy were unequal](bug-two-copies-of-a-class.md)
 - [Parquet text without its annotation was committed with escapes](bug-unannotated-parquet-text.md)
 - [A checkpoint was built from an unchecked copy of the log](bug-unchecked-checkpoint-copy.md)
 - [A listing that no later one confirmed lost rows](bug-unconfirmed-listing.md)
 - [PyArrow read no row of an output partitioned by `_source`](bug-underscore-partition-column.md)
+- [A no-break space hid a name or a keyword](bug-unicode-space-hides-tokens.md)
 - [An empty partitioned output reordered the columns of a union](bug-union-column-order.md)
 - [A CSV union failed on a file with fewer columns than names](bug-union-surplus-names.md)
 - [A job with an unknown outcome published again](bug-unknown-job-published-twice.md)
@@ -294,30 +348,41 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [The retry of an append without a job id was applied twice, or a second append was lost](bug-unnamed-write-applied-twice.md)
 - [A filter did not protect a projection or a join key](bug-unprotected-expression.md)
 - [`filename = src` was refused](bug-unquoted-filename-option.md)
+- [A path in double quotes was no input](bug-unrecorded-variable-input.md)
+- [`cancel` exited with 0 although the ticket stayed](bug-unremovable-ticket.md)
 - [A local retry did not report the outcome of an interrupted commit](bug-unreported-local-commit.md)
 - [A decoder's wrong values commit outside the sample (open)](bug-unsampled-decoder-fault.md)
 - [Quotes in an unused CSV column made the file bad](bug-unused-quoted-column.md)
 - [An unused module variable prevented storing a function](bug-unused-variable-refused.md)
+- [A list of URLs with semicolons was skipped as bad](bug-url-list-skipped.md)
+- [vacuum deleted recent versions after a log entry was lost](bug-vacuum-after-lost-entry.md)
 - [`vacuum` deleted files that a running refresh needed](bug-vacuum-breaks-refresh.md)
 - [`vacuum` kept other writers' deleted files](bug-vacuum-keeps-other-writers-files.md)
 - [Dates in one valid format made a file bad](bug-valid-dates.md)
 - [A bad file in an excluded partition refused SET VARIABLE](bug-variable-excluded-partitions.md)
 - [glob() in SET VARIABLE bypassed the listing](bug-variable-glob-unchecked.md)
 - [Files that SET VARIABLE reads got no content check](bug-variable-input-unchecked.md)
+- [A variable from a table did not act as a constant](bug-variable-is-no-constant.md)
 - [DuckDB listed some patterns of SET VARIABLE itself](bug-variable-listed-by-duckdb.md)
 - [SET VARIABLE read other files than the job's query](bug-variable-listing.md)
 - [SET VARIABLE listed its input after the job did](bug-variable-lists-input-again.md)
+- [A variable omitted the target of an earlier `COPY`](bug-variable-omits-earlier-copy.md)
+- [`glob()` omitted an output that was being replaced](bug-variable-omits-replaced-output.md)
+- [A variable was computed from an empty table](bug-variable-reads-empty-table.md)
 - [A variable over a view read an empty table](bug-variable-reads-empty-view.md)
 - [A --var value changed before the query compared it](bug-variable-value-changed.md)
 - [verify passed an output whose data was lost](bug-verify-page-cache.md)
 - [SIGTERM crashed `verify --storage`](bug-verify-sigterm.md)
 - [A client waited without a limit for a job that no driver ended](bug-wait-without-deadline.md)
 - [The web UI did not pad the hour before 10:00](bug-web-hour-format.md)
+- [A malformed request put the web token into the driver's log](bug-web-token-in-log.md)
 - [A large `LIMIT` of wide computed text exhausted a task's memory](bug-wide-limit-memory.md)
 - [Wide text computed from exchanged rows exhausted a task's memory](bug-wide-text-after-exchange.md)
 - [A window in `SET VARIABLE` aggregated excluded files](bug-window-over-excluded-files.md)
+- [A CSV file of words lost its first row](bug-word-table-loses-first-row.md)
 - [A worker exited if it had to start or signal an executor under EMFILE](bug-worker-descriptor-limit.md)
 - [A worker exited when an executor died at the descriptor limit](bug-worker-vmstat-exit.md)
+- [write_delta refused max_bad_files](bug-write-delta-lacks-bad-files.md)
 - [After `resume` and `gc`, the next update was refused, and an append could be applied twice](bug-writes-after-resume-and-gc.md)
 - [A result of the wrong type was rounded, printed or emptied](bug-wrong-result-type-is-cast.md)
 - [An Arrow result was shifted to the job's time zone](bug-zoned-result-shifted.md)
