@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from tests.fuzz.case import Query
 from tests.fuzz.datasets import Field, Relation
-from tests.fuzz.expressions import MACROS, NUMERIC_FAMILIES, ExpressionGenerator
+from tests.fuzz.expressions import MACROS, NUMERIC_FAMILIES, UNGUARDED, ExpressionGenerator
 
 _MAX_FIELD_COUNT = 6
 _MAX_ROW_COUNT = 30_000
@@ -85,7 +85,8 @@ class QueryGenerator:
         return replace(self.generate_query(), bucket_columns=(), other_outputs=tuple(outputs))
 
     def _build_query(self, sql: str) -> Query:
-        return Query("\n".join([MACROS, *self._views]), sql)
+        """Has no unguarded cast, because it is open whether a row that no result needs reaches one."""
+        return Query("\n".join([MACROS, *self._views]).replace(UNGUARDED, "TRY"), sql.replace(UNGUARDED, "TRY"))
 
     def _generate_final_order(self, relation: Relation, is_ranked: bool) -> str:
         """If is_ranked, it follows a ranking whose partition keys are the first sort keys."""

@@ -23,6 +23,7 @@ REFUSED_SEEDS = {
     "outputs": {1},
     "nesting": {8, 17},
     "recursions": {1, 2, 11, 16, 20},
+    "variables": {6},
 }
 DATA_ERROR_SEEDS = {"recursions": {15}}
 SEED_COUNTS = {"orders": 8, "anchors": 8, "pipelines": 8, "variables": 8}
