@@ -12,7 +12,7 @@ from tests.support.stored_functions import (
 )
 
 PACKAGE = """
-import concurrent.futures, hashlib, os, random, time, weakref
+import concurrent.futures, functools, hashlib, os, random, time, weakref
 STARTED_AT, SEED, WORDS = time.time(), random.random(), list({"a", "b", "c", "d", "e", "f"})
 OPTIONS = {"created_at": time.time(), "limit": 1}
 TABLE = TABLE_ALIAS = {"a": 1}
@@ -40,6 +40,11 @@ def find_model(salt):
 def start_pool(size):
     global _pool
     _pool = concurrent.futures.ThreadPoolExecutor(size)
+@functools.cache
+def get_options(): return {"limit": 1}
+def set_option(limit): get_options()["limit"] = limit
+@functools.cache
+def load_words(language): return ["a"]
 def get_umask():
     global _is_ready
     if not _is_ready:
@@ -73,10 +78,12 @@ getter = Getter()
         ("package.get_umask()", "package.get_umask()", 0o123),
         ("package.find_model(b'a')", "package.find_model(b'a').hexdigest()[:4]", "0cc1"),
         ("package.start_pool(1)", "package.get('LIMIT')", 1),
+        ("package.set_option(5)", "package.get('get_options')()", {"limit": 5}),
     ],
     ids=[
         *("constructor", "local_import", "class_method", "deleted", "added", "replaced_alias", "random_default"),
         *("clock_default", "beside_clock", "unordered", "beside_resource", "initializer", "native_memo", "resource"),
+        "cached_result",
     ],
 )
 def test_change_of_a_package_is_sent(tmp_path, statements, expression, expected):
@@ -124,6 +131,34 @@ def warn(message):
 def test_change_that_cannot_be_pickled_is_refused(tmp_path):
     with pytest.raises(ProgramError, match=r"package\._model differs .* top level of a local module"):
         evaluate_on_worker(tmp_path, FILES, "import package; package.load_model(b'a')", "lambda: package.get('_model')")
+
+
+def test_changed_result_of_a_cached_loader_is_refused(tmp_path):
+    statements = "import package; package.load_words('en').append('b')"
+    with pytest.raises(ProgramError, match=r"cached result of package\.load_words differs"):
+        evaluate_on_worker(tmp_path, FILES, statements, "lambda: package.get('load_words')('en')")
+
+
+def test_requirement_whose_module_has_another_name_is_compared(tmp_path):
+    files = {
+        "site-packages/parser_api.py": "def get_limit(): return __import__('engine').LIMIT",
+        "site-packages/parser_api-1.dist-info/METADATA": "Name: parser-api\nVersion: 1\nRequires-Dist: py-engine",
+        "site-packages/parser_api-1.dist-info/RECORD": "parser_api.py,,",
+        "site-packages/engine.py": "LIMIT = 1",
+        "site-packages/py_engine-1.dist-info/METADATA": "Name: py-engine\nVersion: 1",
+        "site-packages/py_engine-1.dist-info/RECORD": "engine.py,,",
+    }
+    statements = "import engine, parser_api; engine.LIMIT = 5"
+    assert evaluate_on_worker(tmp_path, files, statements, "lambda: parser_api.get_limit()") == "5"
+
+
+def test_large_cycle_of_instances_with_their_own_pickles_is_refused(tmp_path):
+    """Each instance would be copied together with all the others, as the artists of a Matplotlib figure would."""
+    source = "class Node:\n def __init__(self, nodes): self.nodes, self._cache = nodes, 1\n"
+    source += " def __getstate__(self): return {'nodes': self.nodes}"
+    statements = "import graph\nNODES = []\nNODES += [graph.Node(NODES) for _ in range(400)]"
+    with pytest.raises(ProgramError, match="Node among 400 objects that refer to each other"):
+        evaluate_on_worker(tmp_path, {"site-packages/graph.py": source}, statements, "lambda: len(NODES)")
 
 
 def compute_identity(directory, statements, **environment):

@@ -44,6 +44,12 @@ def has_mutable_entry(wrapper: Any) -> bool:
     return any(has_identity(value) and not isinstance(value, type) for value in values)
 
 
+def list_singletons(wrapper: Any) -> list[object]:
+    """Returns the cached result of the call without arguments, if there is one and it is mutable."""
+    is_cached = wrapper.cache_info().currsize and () in _list_entry_referents(wrapper)[-1]
+    return [result] if is_cached and has_identity(result := wrapper()) and not callable(result) else []
+
+
 def _list_entry_referents(wrapper: Any) -> list[Any]:
     """A bounded cache visits its keys and results first. The dictionary of entries precedes the wrapped function."""
     referents = gc.get_referents(wrapper)

@@ -46,7 +46,7 @@ from partita.udf.native_state import (
 from partita.udf.packages import find_package_versions, hash_builds, list_missing_modules
 from partita.udf.sources import SourceTree
 from partita.udf.state_digest import StateHasher, list_all_classes
-from partita.udf.variables import VariableKey, extract_content, format_shape, list_cell_contents
+from partita.udf.variables import CALL_SUFFIX, VariableKey, extract_content, format_shape, list_cell_contents
 
 _MAX_VERIFIED_COUNT = 32
 
@@ -333,6 +333,8 @@ def _list_updates(
         for key in sorted(changed_keys):
             value, shape = hasher.variables[key], hasher.get_shape(key)
             content = extract_content(value) if shape and shape == fresh.get(key, ("", ""))[1] else None
+            if content is None and key.qualified_name.endswith(CALL_SUFFIX):
+                raise UsageError(f"the cached result of {key} differs in a new process. Call its cache_clear().")
             updates[key] = ("assign", value) if content is None else ("replace_content", content)
         # Whatever refers to an assigned variable would keep the object of the fresh import.
         assigned_keys = {key for key in changed_keys if updates[key][0] == "assign"}

@@ -12,7 +12,9 @@ from dataclasses import dataclass, field
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from partita.udf.caches import has_mutable_entry, list_singletons
 from partita.udf.child_process import ChildProcess
+from partita.udf.classes import CACHE_WRAPPER_TYPE
 from partita.udf.code_names import has_result, list_parameters, list_paths
 from partita.udf.library_digests import (
     Leaves,
@@ -24,12 +26,19 @@ from partita.udf.library_digests import (
     inspect_fresh_variables,
     list_compared_modules,
 )
-from partita.udf.modules import get_importable_name
+from partita.udf.modules import get_importable_name, is_library_module
 from partita.udf.omitted_attributes import can_copy
 from partita.udf.process_state import is_host_object, is_resource_class
 from partita.udf.program_changes import Use
 from partita.udf.state_digest import read_attributes
-from partita.udf.variables import VariableKey, has_identity, list_variables, list_virtual_subclasses
+from partita.udf.variables import (
+    CALL_SUFFIX,
+    VariableKey,
+    extract_content,
+    has_identity,
+    list_variables,
+    list_virtual_subclasses,
+)
 
 _CONTROL_SEEDS = (1, 2, 3)
 _CACHE_PATTERN = re.compile(r"(cache|memo)s?_?$", re.IGNORECASE)
@@ -86,6 +95,7 @@ def find_changes(
     """
     fresh = baseline.pristine.modules | baseline.configured.modules
     configured_keys = _list_differences(baseline.configured.modules, baseline.pristine.modules)
+    configured_keys = {key for key in configured_keys if not _is_result(key)}
     values = list_variables((), changed_keys := _list_differences(program.modules, fresh))
     changed_keys -= {key for key, value in values.items() if is_host_object(value) or _is_import_cache(key, fresh)}
     changed_keys -= {key for key in values if not sends_caches and is_cache_name(key) and not _is_named(key, uses)}
@@ -101,17 +111,22 @@ def find_changes(
     results = _inspect_in_controls(baseline.root_names, changed_keys | configured_keys)
     controls = {key: [leaves for leaves, _ in items] for key, items in results.items()}
     configured_keys = {key for key in configured_keys if not _has_unstable_value(controls[key])}
-    leaves = hash_leaves(key for key in changed_keys - configured_keys if _list_unequal_paths(*controls[key]))
+    keys = changed_keys - configured_keys
+    leaves = hash_leaves(key for key in keys if _is_result(key) or _list_unequal_paths(*controls[key]))
     changed_keys -= {key for key in leaves if _is_import_noise(key, leaves[key], controls[key], uses)}
     # An update in place would also change the variables that keep the object which the program has replaced.
     changed_keys |= {alias for key in changed_keys for alias in results[key][0][1] if alias.module_name in fresh}
     for key, value in list_variables((), changed_keys).items():
+        if _is_result(key) and (extract_content(value) is None or not can_copy(value)):
+            changed_keys.remove(key)  # Each process creates it again, as for the program's own loaders.
+            continue
         if (fresh_digest := _get_digest(fresh, key)) in (None, hash_value(None)):
             continue
         if _is_native_memo(key, value, fresh_digest == hash_value({}), uses):
             changed_keys.remove(key)
         elif attribute_keys := _list_attributes_beside_resources(key, value):
             changed_keys = changed_keys - {key} | attribute_keys
+    changed_keys |= _list_called_loaders(program, uses)
     registrations = _list_registrations(baseline, program, set(map(id, objects)))
     return LibraryChanges(
         frozenset(changed_keys),
@@ -119,6 +134,20 @@ def find_changes(
         _sort_keys(initializers.values()),
         registrations,
     )
+
+
+def _is_result(key: VariableKey) -> bool:
+    return key.qualified_name.endswith(CALL_SUFFIX)
+
+
+def _list_called_loaders(program: LibraryDigests, uses: Iterable[Use]) -> set[VariableKey]:
+    """Returns the cached functions of packages from which the program has obtained a mutable result.
+
+    Their results are compared like those of the program's own loaders.
+    """
+    wrappers = (item for use in uses for item in use.values if type(item) is CACHE_WRAPPER_TYPE)
+    names = (get_importable_name(item) for item in wrappers if has_mutable_entry(item) and not list_singletons(item))
+    return {VariableKey(*name) for name in names if name and name[0] in program.modules and is_library_module(name[0])}
 
 
 def _sort_keys(keys: Iterable[VariableKey]) -> tuple[VariableKey, ...]:

@@ -20,10 +20,18 @@ from typing import Any
 
 import xxhash
 
+from partita.udf.caches import list_singletons
 from partita.udf.classes import CACHE_WRAPPER_TYPE, DISPATCHER_CODE
-from partita.udf.modules import get_variables, import_installed_modules, list_loaded_modules, list_loaded_packages
+from partita.udf.modules import (
+    get_variables,
+    import_installed_modules,
+    is_library_module,
+    list_loaded_modules,
+    list_loaded_packages,
+)
 from partita.udf.process_state import has_process_data, is_process_module, is_resource_class, list_process_names
 from partita.udf.variables import (
+    CALL_SUFFIX,
     LITERAL_TYPES,
     SETTING_TYPES,
     VariableKey,
@@ -206,6 +214,8 @@ def _list_members(module_name: str) -> Iterator[tuple[str, Any]]:
         if issubclass(cls, types.ModuleType) and sys.modules.get(f"{module_name}.{name}") is value:
             continue
         yield name, value
+        if cls is CACHE_WRAPPER_TYPE and value.__module__ == module_name and is_library_module(module_name):
+            yield from ((name + CALL_SUFFIX, item) for item in list_singletons(value) if "." not in name)
         if issubclass(cls, type) and _is_defined_as(value, module_name, name):
             items = vars(value).copy().items()
             pending += [(f"{name}.{key}", item) for key, item in items if not is_derived_attribute(key, item)]

@@ -9,7 +9,7 @@ from typing import Any
 
 from partita.udf.code_names import CodeNames, collect_code_names, list_paths
 from partita.udf.modules import get_importable_name, is_library_module, list_loaded_modules
-from partita.udf.packages import find_package_versions
+from partita.udf.packages import find_package_versions, list_provided_modules
 from partita.udf.program_changes import resolve_path
 from partita.udf.variables import (
     LITERAL_TYPES,
@@ -82,7 +82,7 @@ def _has_global_memo(function: FunctionType) -> bool:
 def list_used_packages(module_names: Iterable[str]) -> set[str]:
     """Returns the packages of these modules, and their requirements."""
     names = {name.partition(".")[0] for name in module_names} - {"partita"}
-    return names | {name.replace("-", "_") for name in find_package_versions(names)}
+    return names | list_provided_modules(find_package_versions(names))
 
 
 def find_holders(objects: Iterable[object], module_names: Collection[str]) -> set[VariableKey]:

@@ -35,6 +35,8 @@ class OmittedAttributes:
     """The integers of which each copy has its own, apart from file descriptors. An address cannot be restored."""
     is_lost: bool = False
     """Whether the pickle drops one that cannot be pickled, or no copy is safe to make. Then none is restored."""
+    copied_ids: set[int] = field(default_factory=set)
+    """Of the instances with a library's pickle that were copied together with this one."""
 
 
 class _LocalPickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -43,6 +45,7 @@ class _LocalPickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, value: object, owner: object = _MISSING) -> None:
         self._file, self._owner, self._buffers = io.BytesIO(), owner, list[pickle.PickleBuffer]()
         self._shared_objects: dict[int, object] = {0: owner}
+        self.instance_ids: set[int] = set()
         super().__init__(self._file, buffer_callback=self._buffers.append)
         self.dump(value)
 
@@ -53,6 +56,8 @@ class _LocalPickler(cloudpickle.Pickler):  # type: ignore[misc]
         if cls not in LITERAL_TYPES and (issubclass(cls, _SHARED_TYPES) or _has_finalizer(cls)):
             self._shared_objects[id(item)] = item
             return id(item)
+        if cls not in LITERAL_TYPES and _has_library_pickle(cls):
+            self.instance_ids.add(id(item))
         return None
 
     def get_content(self) -> object:
@@ -85,6 +90,7 @@ def find_omitted_attributes(instance: object) -> OmittedAttributes:
         if _has_finalizer(cls):
             return OmittedAttributes(is_lost=True)
         pickler = _LocalPickler(instance)
+        result.copied_ids = pickler.instance_ids
         copies = pickler.load_copy(), pickler.load_copy()
     except Exception:  # An object's __reduce__ may raise anything. The caller's own attempt reports it.
         return result

@@ -39,6 +39,12 @@ def find_package_versions(module_names: Iterable[str]) -> dict[str, str]:
     return dict(sorted(versions.items()))
 
 
+def list_provided_modules(package_names: Iterable[str]) -> set[str]:
+    """Returns the top-level modules of these installed distributions."""
+    distributions = map(importlib.metadata.distribution, package_names)
+    return {name for distribution in distributions for name in _list_top_level_names(distribution)}
+
+
 def hash_builds(package_names: Iterable[str]) -> dict[str, str]:
     """Returns a digest of the files of each installed distribution, which tells two builds of one version apart."""
     digests = {}

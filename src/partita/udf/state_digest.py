@@ -17,6 +17,7 @@ import re
 import sys
 import types
 import typing
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -28,6 +29,7 @@ import cloudpickle
 import msgspec
 import xxhash
 
+from partita.model.errors import UsageError
 from partita.udf.classes import CACHE_WRAPPER_TYPE, DISPATCHER_CODE, get_member_attributes, get_member_content
 from partita.udf.code_names import collect_code_names
 from partita.udf.decorator_objects import reduce_decorator_object
@@ -73,6 +75,7 @@ _MARSHAL_VERSION = 2
 """Later versions record which strings are shared."""
 _MIN_BULK_LENGTH = 32
 _SORT_KEY_OBJECT_COUNT = 16
+_MIN_CYCLE_SIZE, _MAX_CYCLE_COPY_COUNT = 300, 8
 
 
 @dataclass
@@ -184,6 +187,7 @@ class _Traversal:
         self._hasher, self._references, self._is_sort_key = hasher, hasher.references, is_sort_key
         self._result = Description()
         self._code_digests: list[str] = []
+        self._copy_counts = Counter[frozenset[int]]()
         self._tokens: dict[int, tuple[str, object]] = {}
         """By object id. The reference keeps the id from being reused."""
 
@@ -282,12 +286,23 @@ class _Traversal:
             return [value.__name__, *self._flatten_attributes(vars(value), _PROCESS_ATTRIBUTES)]
         if self._hasher.is_exact or not self._is_library_class(cls):
             parts, omitted = self._list_instance_parts(value), find_omitted_attributes(value)
+            self._count_copies(cls, omitted.copied_ids)
             self._result.classes[cls] = self._result.classes.get(cls) or _holds_own_hash(value, parts)
             self._result.incomplete_objects += [value] if omitted.is_lost else []
             if self._hasher.is_exact and (omitted.values or omitted.handles):
                 parts += [*self._flatten_attributes(omitted.values), *omitted.handles]
             return [cls, *parts, *self._hash_attributes(value)]
         return [cls, *self._list_program_objects(value)]
+
+    def _count_copies(self, cls: type, copied_ids: set[int]) -> None:
+        """In a cycle, the copy of each instance holds all the others, which takes quadratic time."""
+        if len(copied_ids) >= _MIN_CYCLE_SIZE:
+            self._copy_counts[ids := frozenset(copied_ids)] += 1
+            if self._copy_counts[ids] > _MAX_CYCLE_COPY_COUNT:
+                raise UsageError(
+                    f"it holds a {cls.__qualname__} among {len(ids)} objects that refer to each other, whose pickles "
+                    "omit attributes. Create them in the function."
+                )
 
     def _hash_attributes(self, instance: object) -> list[str]:
         """Returns a digest of each public attribute that a library's pickle may omit."""

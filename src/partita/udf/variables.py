@@ -20,6 +20,7 @@ from partita.udf.process_settings import Setting
 
 LITERAL_TYPES = frozenset({str, bytes, int, float, complex, bool, types.NoneType})
 SETTING_TYPES = (ContextVar, Setting)
+CALL_SUFFIX = "()"
 
 _MAPPING_TYPES = (dict, defaultdict, OrderedDict, Counter)
 _CONTAINER_TYPES = (*_MAPPING_TYPES, list, deque, set)
@@ -38,7 +39,7 @@ PICKLE_METHODS = ("__reduce_ex__", "__reduce__", "__getstate__")
 class VariableKey(NamedTuple):
     module_name: str
     qualified_name: str
-    """Has a dot for an attribute of a class."""
+    """Has a dot for an attribute. Ends with CALL_SUFFIX for the result of a cached function without parameters."""
 
     def __str__(self) -> str:
         return f"{self.module_name}.{self.qualified_name}"
@@ -49,6 +50,8 @@ class VariableKey(NamedTuple):
 
     def get_value(self) -> Any:
         owner, name = self.get_owner(), self.qualified_name.rpartition(".")[2]
+        if name.endswith(CALL_SUFFIX):
+            return getattr(owner, name.removesuffix(CALL_SUFFIX))()
         return vars(owner)[name] if isinstance(owner, type) else getattr(owner, name)
 
     def set_value(self, value: object) -> None:
