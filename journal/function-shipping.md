@@ -1,5 +1,7 @@
 # Sending a function to workers
 
+[A comparison of all variables](function-state.md) has since replaced the search for a package's settings.
+
 ## The problem
 
 Each function carried a private pickled copy of the program's local modules. An import in a function's body, a pickle file or

@@ -31,7 +31,7 @@ the metadata after a change (23 ms for 62 packages).
   stops the worker. Withdrawing every upgraded package until a restart was rejected too: users upgrade their own packages daily. The worker
   withdraws only those whose modules the fork server has loaded, and the status says to restart it.
 
-**Limit.** A version is what the metadata states. Two builds of one version, or an edited installation, are not told apart.
+**Limit.** A version is what the metadata states. Routing does not tell two builds apart, but [a job cannot mix them](bugs/bug-package-builds-mixed.md).
 
 **A missed call.** `VALUES` became SQL text during lowering, so a call in it was in no expression, and its job failed. Such rows are now an `UNNEST` of
 one list per column. A comparison of `Stage.function_names` with the stages' SQL, for about 60 query shapes under four settings, found no other case.

@@ -34,6 +34,8 @@ class Catalog:
         self._binder = Binder(self.connection)
         self._session_binder = SessionBinder(self._binder, resolve_source)
         self._functions: dict[str, Callable[[], PythonFunction]] = {}
+        self.registered_functions: dict[str, PythonFunction] = {}
+        """As captured at their registration, by lower-case name."""
         self._function_names: dict[str, str] = {}
         """As registered, by lower-case name."""
         self._definitions: dict[tuple[str, str], str] = {}
@@ -95,7 +97,7 @@ class Catalog:
             self._function_names[key] = function.name
         elif function.identity != self._functions[key]().identity:
             raise UsageError(f"function {function.name} is already defined. Pass replace=True, or choose another name.")
-        self._functions[key] = capture_function
+        self._functions[key], self.registered_functions[key] = capture_function, function
 
     def generate_function_name(self, prefix: str) -> str:
         """A repeated program gets the same names."""

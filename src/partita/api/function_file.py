@@ -40,7 +40,7 @@ def load_functions(path: Path, script: str) -> tuple[PythonFunction, ...]:
                 raise UsageError(
                     f"function {name} of {path}: {error} @partita.declare_function takes its options."
                 ) from error
-        return catalog.capture_functions(script)
+        return tuple(function for _, function in sorted(catalog.registered_functions.items()))
 
 
 def _is_sql_function(value: Callable[..., Any], is_keyword: bool) -> bool:

@@ -1,0 +1,12 @@
+# A module that a function imports in its body lacked its files
+
+**Found by** a tester (a model).
+
+**Symptom.** After a blocklist changed, the next job reused the old results. A relative glob matched nothing on a worker.
+
+**Cause.** The new process imported only the modules that the program had imported.
+
+**Fix.** It imports the others after it has loaded the function, and records their files. Workers import them with those files and the
+program's working directory. Such a function starts that process at each submission, since no variable shows an edit.
+
+**Tests.** `tests/api/test_import_inputs.py`.

@@ -1,0 +1,33 @@
+"""A job is planned before its workers are chosen, so the key of a cached result has only the submitter's packages."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import partita
+from tests.api.test_function_reuse import install_scorer
+from tests.support.cluster import Cluster
+from tests.support.known_issues import expect_known_issue, mark_known_issue
+
+
+@mark_known_issue("a change of a package on the workers alone does not end reuse")
+def test_changed_package_of_the_workers_ends_reuse(tmp_path):
+    def get_score(key):
+        import text_scorer
+
+        return text_scorer.get_score()
+
+    pq.write_table(pa.table({"id": [1]}), tmp_path / "input.parquet")
+    scores = []
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        for score in (1, 2):
+            worker = cluster.start_worker(environment={"PYTHONPATH": install_scorer(tmp_path / str(score), score)})
+            with partita.connect(cluster.storage.directory) as session:
+                session.create_function("get_score", get_score, ["BIGINT"], "BIGINT", version="1", cache=True)
+                rows = session.read_parquet(tmp_path / "input.parquet").select("get_score(id) AS score")
+                scores += rows.to_arrow()["score"].to_pylist()
+            worker.process.kill()
+            cluster.wait_for_workers(0)
+    assert scores[0] == 1
+    with expect_known_issue():
+        assert scores[1] == 2
