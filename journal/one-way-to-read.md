@@ -18,14 +18,25 @@ What DuckDB 2.0.1 does, by experiment:
 | Option | Outcome |
 |---|---|
 | One database, whose `allowed_paths` grow | Impossible, see above. This was the first guess. |
-| Bind again in a new database whenever a variable needs more files | Not built. The k-th of n variables runs n - k + 1 times, and a random choice of files need not converge. |
+| Bind again in a new database whenever a variable needs more files | Not enough. The k-th of n variables runs n - k + 1 times, and a random choice of files need not converge. |
 | A registered file system for all reads | Not built. It serves only URLs, whose prefix would show in `filename` and `file_name`. |
 | Macros that shadow the table functions | Not built. `system.main.glob` inside a string passes. |
-| **A database without access for binding, and one for each variable over files** | Chosen. Schemas, samples and file checks use a third connection, on which only generated SQL runs. |
+| A database without access for binding, and one for each variable over files | Built first (`984000ef`), and wrong: see below. |
+| **Discover the paths in a pass with access, then bind again in one database that allows only them** | Chosen. Schemas, samples and file checks use another connection, on which only generated SQL runs. |
 
-A variable's value must then move between databases. Of all columns of `test_all_types()` and 14 further values, a temporary database file
-carried all but `TYPE`, in 19 ms each. The Arrow transport of the exchanges also lacks `VARIANT` and aggregate states, and took 13 ms.
-It was chosen because it needs no writable directory. A variable that only calls `glob()` needs neither.
+The database for each variable needed a copy of the script's state. Values moved through Arrow, which carried all columns of
+`test_all_types()` in 13 ms each, and definitions ran again. The wrong guess was that a type's name and a definition's text are the whole
+state. A tester lost a collation and the sign of a zero, and got other macros, since DuckDB evaluates a default at `CREATE MACRO`. A copy
+through a database file was not tried again: it would also have to be proven equal, and would copy each variable for each later one.
+
+Now the values that count come from one database that runs the statements in order, so nothing is copied:
+
+- The first binding has no access. It restarts at the first variable that opens a file.
+- If a later variable may read files too, a pass with access collects their paths. It evaluates a variable over files only if a statement
+  may read it, and its values are discarded. So it may be wrong or incomplete, which costs a restart and no row.
+- A second restart also allows all matches of `glob()`, so that a random choice among them converges. Other random paths are refused
+  after three restarts for one statement.
+- A file stays allowed for the later statements. It is a recorded input, and a reader of it that Partita has not replaced is refused.
 
 A session's own connection still has access, because it reads results. It only describes a dataset, which each job binds again.
 
@@ -34,7 +45,7 @@ A session's own connection still has access, because it reads results. It only d
 | Script | Before | After |
 |---|---|---|
 | One reader | 0.89, 0.67, 0.68, 0.85, 0.99 | 0.72, 0.69, 0.71, 1.04, 1.03 |
-| One variable over a file, which now imports PyArrow | 0.85, 0.88, 1.12, 1.22, 1.46 | 1.17, 1.44, 1.19, 1.65, 1.81 |
+| One variable over a file, in a database of its own | 0.85, 0.88, 1.12, 1.22, 1.46 | 1.17, 1.44, 1.19, 1.65, 1.81 |
 
 ## The checks of `glob()`
 

@@ -10,9 +10,16 @@ import duckdb
 import msgspec
 
 from partita.binding.definitions import Dependencies, list_defined_names, list_names
+from partita.binding.script_database import (
+    MissingPathsError,
+    ScriptFiles,
+    borrow_script_database,
+    open_script_database,
+)
 from partita.binding.script_names import ScriptNames, build_replacer
 from partita.binding.script_tables import ScriptTables
 from partita.binding.source_tables import (
+    PathHandler,
     SourceResolver,
     SourceTables,
     check_column_names,
@@ -29,7 +36,7 @@ from partita.duckdb_adapter.bound_query import BoundQuery, name_statement, read_
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, find_cast_bounds
 from partita.duckdb_adapter.csv_casts import find_reader_casts
 from partita.duckdb_adapter.csv_read_columns import find_read_columns
-from partita.duckdb_adapter.databases import borrow_database, refuse_denied_paths
+from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.field_usage import add_field_usage, check_refused_fields, merge_field_usage
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.json_usage import find_json_origins
@@ -49,7 +56,6 @@ from partita.model.identifiers import fold_case
 from partita.model.plan import FieldUsage, InputFile, ParquetOptions, Source
 from partita.udf.arguments import (
     check_bind_time_arguments,
-    register_variant_check,
 )
 from partita.udf.registration import apply_time_zone, register_functions
 
@@ -84,16 +90,27 @@ class BoundScript:
 
 
 def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
-    """Binds in a database that opens no file. connection serves resolve, and gets the functions and settings."""
-    is_reusable = not script.functions and all(statement.kind != "setting" for statement in script.setup_statements)
+    """Binds in a database that opens only files that resolve has listed for variables.
+
+    connection serves resolve, and gets the functions and settings.
+    """
     Binder(connection).create_private_catalog()
-    with borrow_database(is_reusable=is_reusable, opens_files=False) as script_connection, refuse_denied_paths():
-        register_functions(script_connection, script.functions, is_planning=True)
-        register_variant_check(script_connection, script.functions)
-        bound = _ScriptBinder(script, Binder(script_connection), resolve, connection).bind_statements()
-        copy_settings(script_connection, connection)
-    register_functions(connection, script.functions, is_planning=True)
-    return bound
+    files = ScriptFiles(resolve)
+    while True:
+        try:
+            with open_script_database(script, files.allowed_paths) as script_connection:
+                binder = _ScriptBinder(script, Binder(script_connection), files.resolve_source, connection)
+                bound = binder.bind_statements(files.check_paths)
+                copy_settings(script_connection, connection)
+            register_functions(connection, script.functions, is_planning=True)
+            return bound
+        except MissingPathsError as error:
+            is_first_restart = not files.allowed_paths
+            files.allow_paths(error)
+            if is_first_restart and error.statement in (variables := _list_reading_variables(script))[:-1]:
+                with open_script_database(script, None) as script_connection:
+                    binder = _ScriptBinder(script, Binder(script_connection), files.resolve_source, connection)
+                    files.allowed_paths.update(binder.discover_paths(variables[-1]))
 
 
 class _ScriptBinder:
@@ -116,7 +133,7 @@ class _ScriptBinder:
         self._usages: dict[int, FieldUsage] = {}
         self._has_tables = bool(list_defined_names(script.setup_statements, "table"))
 
-    def bind_statements(self) -> BoundScript:
+    def bind_statements(self, handle_paths: PathHandler) -> BoundScript:
         script, statements = self._script, self._script.setup_statements
         for index, statement in enumerate(statements):
             # Outputs are bound as late as possible, since those that are bound together share the clock.
@@ -125,7 +142,7 @@ class _ScriptBinder:
             if statement.kind != "view" or statement in self._dependencies.list_used_definitions(queries, definitions):
                 self._bind_outputs(index)
             with _name_statement(statement.label if statement.kind in _QUERY_KINDS else ""):
-                self._run_statement(statement)
+                self._run_statement(statement, handle_paths)
         self._bind_outputs(len(statements))
         sources = tuple(
             msgspec.structs.replace(source, field_usage=self._usages[index])
@@ -148,10 +165,30 @@ class _ScriptBinder:
             tuple(self._sources.variable_sources),
         )
 
-    def _run_statement(self, statement: SetupStatement) -> None:
+    def discover_paths(self, last_variable: SetupStatement) -> set[str]:
+        """Returns the paths that the variables open, so that bind_statements need not restart for each of them.
+
+        Evaluates only those over files that a statement may read. An omission costs a restart, and an error recurs
+        in bind_statements.
+        """
+        statements = self._script.setup_statements
+        statements = statements[: len(statements) - statements[::-1].index(last_variable)]
+        discovered_paths: set[str] = set()
+
+        def record_paths(statement: SetupStatement, paths: Sequence[str]) -> bool:
+            discovered_paths.update(paths)
+            references = map(self._dependencies.find_references, statements)
+            return statement is not statements[-1] and any(r.may_read_variable(statement.name) for r in references)
+
+        with suppress(PlanningError):
+            for statement in statements:
+                self._run_statement(statement, record_paths)
+        return discovered_paths
+
+    def _run_statement(self, statement: SetupStatement, handle_paths: PathHandler) -> None:
         match statement.kind:
             case "variable":
-                self._set_variable(statement)
+                self._set_variable(statement, handle_paths)
             case "table":
                 self._tables.create_table(statement, partial(self._bind_table_query, statement))
                 self._names.add_table(statement)
@@ -173,7 +210,7 @@ class _ScriptBinder:
                 if statement.name.lower() == "timezone":
                     apply_time_zone(self._binder.connection, self._script.functions)
 
-    def _set_variable(self, statement: SetupStatement) -> None:
+    def _set_variable(self, statement: SetupStatement, handle_paths: PathHandler) -> None:
         """The client evaluates the value, unless DuckDB's binder finds a table or a variable of the job in it."""
         references = self._dependencies.list_references([statement], self._names.definitions)
         query, sql = "", statement.sql
@@ -194,8 +231,7 @@ class _ScriptBinder:
             statement, references, self._names.replacer.view_names, macro_names, self._script.functions
         )
         self._has_file_variable |= bool(query)
-        definitions = self._dependencies.list_used_definitions([statement], self._names.definitions)
-        self._sources.set_variable(statement, self._script, query, definitions)
+        self._sources.set_variable(statement, self._script, query, handle_paths)
         self._variables.remove_variable(statement.name)
         self._names.replacer.discard_query_calls()
 
@@ -361,15 +397,19 @@ class SessionBinder:
         return name
 
 
-def list_reader_calls(script: Script, connection: duckdb.DuckDBPyConnection) -> list[ReaderCall]:
+def list_reader_calls(script: Script) -> list[ReaderCall]:
     """Returns the calls whose arguments can be evaluated without reading a file. script need not bind."""
+    with borrow_script_database(script) as connection:
+        return _list_reader_calls(script, Binder(connection))
+
+
+def _list_reader_calls(script: Script, binder: Binder) -> list[ReaderCall]:
     calls: list[ReaderCall] = []
 
     def record_call(call: ReaderCall) -> str:
         calls.append(call)
         return SOURCE_TABLE_PREFIX
 
-    binder = Binder(connection)
     binder.create_private_catalog()
     dependencies = Dependencies(binder)
     with suppress(PlanningError):
@@ -403,11 +443,15 @@ def _remove_unused_views(script: Script, dependencies: Dependencies) -> Script:
 
 def has_file_variable(script: Script) -> bool:
     """Whether the client may read files for a SET VARIABLE statement. They are in no listing of the job."""
+    return bool(_list_reading_variables(script))
+
+
+def _list_reading_variables(script: Script) -> list[SetupStatement]:
     if not (variables := [statement for statement in script.setup_statements if statement.kind == "variable"]):
-        return False
+        return []
     with borrow_database() as connection:
         dependencies = Dependencies(Binder(connection))
-        return any(may_read_files(dependencies.find_references(statement)) for statement in variables)
+        return [statement for statement in variables if may_read_files(dependencies.find_references(statement))]
 
 
 def _list_script_names(script: Script) -> set[str]:

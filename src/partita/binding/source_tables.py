@@ -7,7 +7,6 @@ from functools import partial
 import duckdb
 
 from partita.binding.definitions import list_column_references
-from partita.binding.variable_database import copy_variables, open_variable_database
 from partita.binding.variable_inputs import check_unchanged, check_variable_input
 from partita.binding.variable_readers import create_reader_view, inline_csv_readers, is_excluded_file
 from partita.duckdb_adapter.binder import Binder
@@ -23,6 +22,7 @@ from partita.formats.registry import get_format
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.functions import PythonFunction
+from partita.model.paths import is_object_url
 from partita.model.plan import InputFile, Source
 from partita.model.table import HIDDEN_COLUMN_PREFIX
 from partita.udf.arguments import (
@@ -33,10 +33,12 @@ SourceResolver = Callable[
     [duckdb.DuckDBPyConnection, str, Sequence[str], Mapping[str, str]], tuple[Source, tuple[InputFile, ...]]
 ]
 """Has the signature of resolve_source."""
+PathHandler = Callable[[SetupStatement, Sequence[str]], bool]
+"""Receives the paths that a variable is about to open, and returns whether to evaluate it."""
 
 
 class SourceTables:
-    """The database of binder opens no file. Only SQL that Partita generates runs on file_connection."""
+    """Only SQL that Partita generates runs on file_connection."""
 
     def __init__(self, binder: Binder, resolve: SourceResolver, file_connection: duckdb.DuckDBPyConnection) -> None:
         self._resolve = resolve
@@ -75,13 +77,8 @@ class SourceTables:
             self.listings.append(listing)
         return self._table_names[call]
 
-    def set_variable(
-        self, statement: SetupStatement, script: Script, query: str, definitions: Sequence[SetupStatement]
-    ) -> None:
-        """query is the value with replaced readers and path functions, or empty if it has no FROM item.
-
-        definitions are the views and macros that it uses. None of them reads a file.
-        """
+    def set_variable(self, statement: SetupStatement, script: Script, query: str, handle_paths: PathHandler) -> None:
+        """query is the value with replaced readers and path functions, or empty if it has no FROM item."""
         table_names = find_references([query], self._binder).table_names if query else ()
         indexes = {name: index for index, name in enumerate(self._table_names.values()) if name in table_names}
         paths = [
@@ -93,27 +90,39 @@ class SourceTables:
         self._path_function_sources.clear()
         if not paths:
             _evaluate_variable(self._binder, statement, script.functions, query)
-            return
-        with open_variable_database(self._binder, self.file_connection, paths, script.functions) as binder:
-            for name, index in indexes.items():
-                _create_empty_table(binder, name, self.sources[index])
-            for definition in definitions:
-                binder.run_statement(definition.sql)
-            exclusion_tests = {
-                index: partial(is_excluded_file, binder, query, name, self.sources[index], self._list_paths(index))
-                for name, index in indexes.items()
-            }
-            self._check_variable_inputs(query, script, exclusion_tests)
-            views = {name: (self.sources[index], self._list_paths(index)) for name, index in indexes.items()}
-            value = inline_csv_readers(query, self.sources, self.listings)
-            _evaluate_variable(binder, statement, script.functions, value, views)
-            check_unchanged(self._path_function_files, lambda _: False)
-            for index, is_excluded in exclusion_tests.items():
-                check_unchanged(self.listings[index], is_excluded)
-                self.variable_files += self.listings[index]
-            copy_variables(binder, self._binder, [statement.name])
+        elif handle_paths(statement, paths):
+            self._register_file_systems(paths)
+            self._evaluate_over_files(statement, script, query, indexes)
         self._path_function_files.clear()
         self._path_function_paths.clear()
+
+    def _register_file_systems(self, paths: Sequence[str]) -> None:
+        """The database of the binder then reads the versions of objects that file_connection reads."""
+        from partita.formats.csv.pieces import PieceFileSystem  # Imports fsspec.
+
+        connection = self._binder.connection
+        PieceFileSystem.register_once(connection)
+        if any(map(is_object_url, paths)):
+            from partita.duckdb_adapter.object_file_system import register_object_file_system
+
+            register_object_file_system(connection, register_object_file_system(self.file_connection))
+
+    def _evaluate_over_files(
+        self, statement: SetupStatement, script: Script, query: str, indexes: Mapping[str, int]
+    ) -> None:
+        """indexes has the index of each source that query reads, by the name of its table."""
+        exclusion_tests = {
+            index: partial(is_excluded_file, self._binder, query, name, self.sources[index], self._list_paths(index))
+            for name, index in indexes.items()
+        }
+        self._check_variable_inputs(query, script, exclusion_tests)
+        views = {name: (self.sources[index], self._list_paths(index)) for name, index in indexes.items()}
+        value = inline_csv_readers(query, self.sources, self.listings)
+        _evaluate_variable(self._binder, statement, script.functions, value, views)
+        check_unchanged(self._path_function_files, lambda _: False)
+        for index, is_excluded in exclusion_tests.items():
+            check_unchanged(self.listings[index], is_excluded)
+            self.variable_files += self.listings[index]
 
     def _list_paths(self, index: int) -> list[str]:
         return [file.path for file in self.listings[index]]
@@ -185,13 +194,9 @@ def create_source_table(
         raise PlanningError(
             f"{source.description} has a column named like one of Partita's own, __partita_*: rename it"
         )
-    _create_empty_table(binder, name, source)
-    return source, listing
-
-
-def _create_empty_table(binder: Binder, name: str, source: Source) -> None:
     columns = ", ".join(f"{quote_identifier(column.name)} {column.type}" for column in source.columns)
     binder.run_statement(f"CREATE OR REPLACE TABLE {name} ({columns})")
+    return source, listing
 
 
 def refuse_reading_variable() -> UnsupportedQueryError:

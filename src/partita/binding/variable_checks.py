@@ -32,6 +32,12 @@ def may_read_files(references: References, table_names: Collection[str] = ()) ->
 
 def check_variable_scans(statement: SetupStatement, scans: PlanScans) -> None:
     """The client's catalog differs from DuckDB's: its tables are empty, and it has other views and variables."""
+    if names := scans.function_names & READER_FORMATS.keys():  # The files may be allowed for another variable.
+        raise UnsupportedQueryError(
+            f"An indirect call of {min(names)} in SET VARIABLE {statement.name}",
+            "Partita would neither list nor check its files",
+            "call the reader in the query of the variable",
+        )
     if names := scans.function_names - _STATELESS_FUNCTION_NAMES - _FILE_FUNCTION_NAMES:
         raise UnsupportedQueryError(
             f"The table function {min(names)} in SET VARIABLE {statement.name}",

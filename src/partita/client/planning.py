@@ -132,10 +132,9 @@ def list_request_inputs(
     try:
         files = _list_read_files(plan_job(script, request.settings, resolve_and_record))
     except PlanningError:
-        with borrow_database(opens_files=False) as connection:
-            for call in list_reader_calls(script, connection):
-                if call.paths and "version" not in dict(call.options):
-                    add_locations(call.function_name or infer_reader_name(call.paths[0]), call.paths)
+        for call in list_reader_calls(script):
+            if call.paths and "version" not in dict(call.options):
+                add_locations(call.function_name or infer_reader_name(call.paths[0]), call.paths)
         files = list(_list_location_files(locations))
     with open_mount(storage, script.output_path) as location:
         manifest = None if request.settings.table else find_current_manifest(*location)

@@ -84,10 +84,15 @@ class ObjectFileSystem(PythonFileSystem):
 _planning_file_systems: WeakKeyDictionary[duckdb.DuckDBPyConnection, ObjectFileSystem] = WeakKeyDictionary()
 
 
-def register_object_file_system(connection: duckdb.DuckDBPyConnection) -> ObjectFileSystem:
-    """Returns the same one for each call with connection. It replaces that of the database's previous borrower."""
+def register_object_file_system(
+    connection: duckdb.DuckDBPyConnection, file_system: ObjectFileSystem | None = None
+) -> ObjectFileSystem:
+    """The first call with connection registers file_system or a new one, and each call returns that.
+
+    It replaces the one of the database's previous borrower.
+    """
     if connection not in _planning_file_systems:
         if connection.filesystem_is_registered(ObjectFileSystem.protocol):
             connection.unregister_filesystem(ObjectFileSystem.protocol)
-        connection.register_filesystem(_planning_file_systems.setdefault(connection, ObjectFileSystem()))
+        connection.register_filesystem(_planning_file_systems.setdefault(connection, file_system or ObjectFileSystem()))
     return _planning_file_systems[connection]
