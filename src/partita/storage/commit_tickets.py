@@ -126,6 +126,7 @@ def is_ticket_valid(store: JobStore, history: JobHistory) -> bool:
     return True  # As in is_output_present.
 
 
+@translate_storage_errors()
 def check_ticket(store: JobStore, history: JobHistory) -> None:
     """Raise PlanningError unless the ticket of the latest run is valid."""
     if not is_ticket_valid(store, history):

@@ -1,13 +1,16 @@
 """Neither a request of an ended job nor a restored job changes a table. The drivers poll as by default."""
 
+import math
 import shutil
 
 import pytest
 from deltalake import DeltaTable
 
+from partita.model.errors import StorageUnavailableError
 from partita.model.job import UnknownOutcome
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
+from partita.storage.commit_tickets import check_ticket
 from partita.storage.job_store import JobStore
 from tests.object_store.cases.test_commit import (
     ENTRY_WRITE,
@@ -203,3 +206,11 @@ def test_outage_during_the_checkpoint_of_a_full_refresh_stalls_the_job(cluster, 
         patch.setenv("PYTHONPATH", str(directory))
         cluster.start_driver()
     assert cluster.wait_for_job(job).state == "committed" and (directory / "used").exists()
+
+
+def test_outage_during_the_check_of_a_ticket_stalls_only_its_job(cluster, query, url, proxy):
+    append_other_rows(query, url)
+    store = submit_append(cluster, query, url)
+    proxy.add_fault(".*partita-job", 503, count=math.inf)
+    with pytest.raises(StorageUnavailableError):
+        check_ticket(store, store.read_history())

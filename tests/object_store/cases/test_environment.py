@@ -1,7 +1,14 @@
 """AWS_* variables and bucket policies as users and other programs leave them."""
 
+import http.server
+import ssl
+import subprocess
+import threading
+
 import pytest
 
+from partita.files.s3 import revocable_requests
+from partita.model.object_version import ObjectVersion
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command, write_pages
 from tests.support.delta import assert_table_equals
@@ -73,3 +80,28 @@ def test_denied_deletion_is_no_outage(url, proxy, tmp_path):
         run_command(*arguments, "--storage", cluster.storage.directory)
     assert "access is denied" in run_command("vacuum", url, "--retention=0", exit_code=2).stderr
     assert assert_table_equals(url, f"FROM '{path}'")
+
+
+def test_commit_requests_trust_the_certificates_of_ssl_cert_file(tmp_path, monkeypatch):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_DELETE(self):
+            methods.append(self.command)
+            self.send_error(404)
+
+        do_HEAD = do_DELETE
+
+    methods, certificate_path, key_path = [], tmp_path / "certificate.pem", tmp_path / "key.pem"
+    options = ["-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
+    subprocess.run(["openssl", "req", *options, "-out", certificate_path, "-keyout", key_path], check=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate_path, key_path)
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"https://127.0.0.1:{server.server_port}")
+        monkeypatch.setenv("SSL_CERT_FILE", str(certificate_path))
+        monkeypatch.setattr(revocable_requests, "_create_client", revocable_requests._create_client.__wrapped__)
+        deletion = revocable_requests.sign_deletion("s3://bucket/key", 60)
+        revocable_requests.send_deletion(deletion, ObjectVersion(0, "tag"))
+        server.shutdown()
+    assert methods == ["HEAD", "DELETE"]

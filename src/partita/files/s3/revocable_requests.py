@@ -8,6 +8,7 @@ import errno
 import functools
 import math
 import os
+import ssl
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -93,7 +94,9 @@ def send_deletion(deletion: SignedDeletion, version: ObjectVersion) -> None:
     from botocore.utils import get_environ_proxies
 
     request = AWSRequest("DELETE", deletion.signed_url, {"If-Match": f'"{version.token}"'}).prepare()
-    session = URLLib3Session(proxies=get_environ_proxies(deletion.signed_url), timeout=_TIMEOUT_SECONDS)
+    session = URLLib3Session(
+        _find_ca_file() or True, proxies=get_environ_proxies(deletion.signed_url), timeout=_TIMEOUT_SECONDS
+    )
     with suppress(FileExistsError, FileNotFoundError), _send_request(deletion.url):
         if (status := session.send(request).status_code) >= 300:
             raise _build_error(deletion.url, status, "")
@@ -108,6 +111,11 @@ def read_server_time(url: str) -> float:
             if (response := error.response)["ResponseMetadata"]["HTTPStatusCode"] != 404:
                 raise
     return parsedate_to_datetime(response["ResponseMetadata"]["HTTPHeaders"]["date"]).timestamp()
+
+
+def _find_ca_file() -> str | None:
+    """Returns SSL_CERT_FILE or the system's certificates, which obstore trusts. botocore has a bundle of its own."""
+    return ssl.get_default_verify_paths().cafile
 
 
 def _replace_absence(error: OSError) -> OSError:
@@ -171,6 +179,7 @@ def _create_client(process_id: int) -> Any:
             aws_access_key_id=os.environ.get("AWS_ACCESS_KEY_ID") or None,
             aws_secret_access_key=os.environ.get("AWS_SECRET_ACCESS_KEY") or None,
             aws_session_token=os.environ.get("AWS_SESSION_TOKEN") or None,
+            verify=_find_ca_file(),
             config=config,
         )
     except Exception as error:
