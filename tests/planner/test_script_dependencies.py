@@ -44,6 +44,10 @@ def test_unicode_space_separates_tokens_and_stays_in_a_string(space):
     assert duckdb.sql("SELECT count(*), min(mark) FROM 'output/*.parquet'").fetchall() == [(5, f"a{space}b")]
 
 
+def test_line_comment_may_end_with_a_unicode_space():
+    assert_matches_duckdb("SET VARIABLE n = 1 -- pasted\u00a0\n", "SELECT -- text\u00a0\n getvariable('n') AS n")
+
+
 @pytest.mark.parametrize(
     ("statements", "query"),
     [
@@ -107,6 +111,7 @@ def test_variable_has_the_value_that_duckdb_computes(statements):
         ("(SELECT count(*) FROM pragma_storage_info('pages'))", "pragma_storage_info"),
         ("(SELECT count(*) FROM (SHOW TABLES))", "table function duckdb_"),
         ("current_setting('threads')", "describes a single process"),
+        ("(FROM query($$SELECT current_setting('threads')$$))", "describes a single process"),
         ("system.main.getvariable('n') IS NULL", r"write getvariable\('name'\)"),
         ("(SELECT system.getvariable('n') FROM read_text('pages.csv'))", r"write getvariable\('name'\)"),
         ("(FROM query('SELECT $n'))", r"write getvariable\('name'\)"),

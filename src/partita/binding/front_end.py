@@ -27,6 +27,7 @@ from partita.binding.source_tables import (
 )
 from partita.binding.table_variables import TableVariables, check_constant_use
 from partita.binding.variable_checks import (
+    check_client_functions,
     check_client_variable,
     check_variable_scans,
     may_read_files,
@@ -45,6 +46,7 @@ from partita.duckdb_adapter.plan_scans import find_plan_scans
 from partita.duckdb_adapter.reader_calls import ReaderCall
 from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
+from partita.duckdb_adapter.references import list_nested_references
 from partita.duckdb_adapter.script import Script, SetupStatement, format_redefinition
 from partita.duckdb_adapter.session_settings import capture_settings, copy_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import tokenize
@@ -227,9 +229,9 @@ class _ScriptBinder:
             self._set_table_variable(statement)
             return
         macro_names = list_defined_names(self._names.definitions, "macro")
-        check_client_variable(
-            statement, references, self._names.replacer.view_names, macro_names, self._script.functions
-        )
+        check_client_variable(statement, references, self._names.replacer.view_names, macro_names)
+        nested_references = list_nested_references(references, self._binder)
+        check_client_functions(statement, [*references, *nested_references], self._script.functions)
         self._has_file_variable |= bool(query)
         self._sources.set_variable(statement, self._script, query, handle_paths)
         self._variables.remove_variable(statement.name)

@@ -51,7 +51,6 @@ def check_client_variable(
     references: Sequence[References],
     table_names: Collection[str],
     macro_names: Collection[str],
-    functions: Sequence[PythonFunction],
 ) -> None:
     """references are those of statement, followed by those of the views and macros that it may use."""
     if any(may_read_files(item, table_names) for item in references[1:]):
@@ -62,6 +61,12 @@ def check_client_variable(
             "only a job's tasks read Delta tables",
             "write the value as a subquery of the main query",
         )
+
+
+def check_client_functions(
+    statement: SetupStatement, references: Sequence[References], functions: Sequence[PythonFunction]
+) -> None:
+    """references are those of all SQL that statement may run."""
     for name in {name for item in references for name in item.setting_names}:
         check_readable_setting(name or "a computed name")
     # Only tasks can limit the errors of a Python function that TRY suppresses.

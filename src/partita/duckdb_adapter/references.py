@@ -33,6 +33,8 @@ class References:
     """Whether a call of getvariable names the catalog system."""
     has_from: bool
     has_try: bool
+    query_texts: frozenset[str]
+    """The constant arguments of query, in their own case. The other fields do not cover them."""
 
     @property
     def is_dynamic(self) -> bool:
@@ -70,7 +72,16 @@ def find_references(queries: Iterable[str], binder: Binder) -> References:
         has_system_getvariable=any(fold_case(call["qualified_name"]["path"][0]) == "system" for call in variable_calls),
         has_from=bool(tables or table_calls) or "SHOW_REF" in types,
         has_try="OPERATOR_TRY" in types,
+        query_texts=frozenset(
+            filter(None, (_get_text_argument(call) for call in table_calls if _get_function_name(call) == "query"))
+        ),
     )
+
+
+def list_nested_references(references: Iterable[References], binder: Binder) -> list[References]:
+    """Returns those of the query_texts of references, at any depth."""
+    nested = [find_references([text], binder) for item in references for text in item.query_texts]
+    return nested and nested + list_nested_references(nested, binder)
 
 
 def _get_function_name(call: Json) -> str:
@@ -78,9 +89,14 @@ def _get_function_name(call: Json) -> str:
 
 
 def _get_name_argument(call: Json) -> str | None:
+    text = _get_text_argument(call)
+    return text and fold_case(text)
+
+
+def _get_text_argument(call: Json) -> str | None:
     match call.get("arguments"):
         case [{"expression": {"class": "CONSTANT", "literal": {"kind": "STRING", "text": str(text)}}}]:
-            return fold_case(text)
+            return text
     return None
 
 

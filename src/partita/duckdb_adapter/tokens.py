@@ -75,8 +75,10 @@ def check_unicode_spaces(text: str, connection: duckdb.DuckDBPyConnection) -> No
         [token.text for token in tokens if token.kind != "comment" and token.text != ";"]
         for tokens in (tokenize(text), parsed_tokens)
     )
-    starts, ends = [token.start for token in parsed_tokens], [0, *(token.end for token in parsed_tokens)]
-    if texts != parsed_texts or any(UNICODE_SPACE.search(parsed_text, *gap) for gap in zip(ends, starts, strict=False)):
+    # tokenize strips the spaces at the end of a line comment, which belong to it.
+    ends = [0, *(max(t.end, parsed_text.find("\n", t.end) if t.text.startswith("--") else 0) for t in parsed_tokens)]
+    gaps = zip(ends, (token.start for token in parsed_tokens), strict=False)
+    if texts != parsed_texts or any(UNICODE_SPACE.search(parsed_text, *gap) for gap in gaps):
         raise PlanningError(
             f"the SQL contains the Unicode space U+{ord(match[0]):04X}, which DuckDB misreads after a quote in a /* */ "
             "comment, an escaped quote or a name with $. Use an ASCII space between tokens, "
