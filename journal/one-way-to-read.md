@@ -51,7 +51,8 @@ A session's own connection still has access, because it reads results. It only d
 
 Refusing all that a reader refuses would hit `glob('out/*')`, which matches `_manifest.json`, and any script that filters the names. So a
 check that concerns an omission applies at once: a replaced output, a missing file of a manifest, a dangling link. A check of a surplus
-file applies when a reader is given that path. Only the path connects the two, so a literal that equals such a match is refused too.
+file applies when a reader is given that path. At first only the path connected the two, which refused a literal that equalled such a
+match. Now a reader is exempt if its path reads no variable that depends on a path function (`binding/path_origins.py`).
 
 ## Absent outputs
 
@@ -63,7 +64,8 @@ set of all names of an output intersect (`sources/output_names.py`). "Any name b
 
 A directory is identified by its device and inode number, and an absent one by its nearest existing ancestor and the remaining names. Each
 MooseFS or NFS mount has its own device number, so there the mount's source replaces it. The inode number alone would make the roots of all
-ext4 disks equal. A data file is also recognized by the commit id in its name, so a copy of the current commit counts too.
+ext4 disks equal. A data file with the commit id in its name needs a job id too, even if it is a copy. The input record omits it
+only if its directory has the inode number of the output's, because a copy is still an input after the overwrite.
 Identifying 10,000 local directories took 0.4 s, which a table's `--overwrite` now pays as well.
 
 Not recognized: an output that does not exist yet, through a mount that names the same file service by another source.

@@ -1,6 +1,7 @@
 """A job that reads the output which it replaces needs a job id, and a job id notices every change of its input."""
 
 import os
+import shutil
 import subprocess
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 from partita.client.errors import JobIdRequiredError, NewInputError
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request, submit_request
+from partita.files.posix.identity import DirectoryIdentifier
 from partita.model.errors import PartitaError, PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
@@ -151,3 +153,28 @@ def test_job_id_notices_rows_that_a_smaller_deletion_vector_restores(cluster):
     refresh_input(500)
     with pytest.raises(NewInputError):
         repeat_request(cluster, request)
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy2, os.link])
+def test_rebuild_from_a_copy_of_the_output_can_be_repeated(cluster, copy_file):
+    cluster.run_request(build_request("SELECT 7 AS id"))
+    shutil.copytree("data/out", "backup", copy_function=copy_file)
+    cluster.run_request(request := build_request("FROM 'backup/*.parquet'", job_id="rebuild"))
+    assert repeat_request(cluster, request).action == "committed"
+
+
+def test_copy_of_an_output_file_is_new_input(cluster):
+    duckdb.execute("COPY (SELECT 7 AS id) TO 'view/a.parquet'")
+    cluster.run_request(request := build_request("FROM 'view/*.parquet'", job_id="nightly"))
+    shutil.copy(min(Path("data/out").glob("*.parquet")), "view")
+    with pytest.raises(NewInputError):
+        repeat_request(cluster, request)
+
+
+def test_update_through_a_mount_with_another_source_can_be_repeated(cluster, monkeypatch):
+    monkeypatch.setattr(DirectoryIdentifier, "_identify_file_system", lambda _, path, device: "/alias" in path)
+    cluster.run_request(build_request("SELECT 7 AS id"))
+    with bind_mount("data", "view/alias"):
+        request = build_request("SELECT id + 1 AS id FROM 'view/alias/out/*.parquet'", job_id="update")
+        cluster.run_request(request)
+        assert repeat_request(cluster, request).action == "committed"

@@ -31,3 +31,16 @@ def test_ordinary_key_is_read_as_in_duckdb(tmp_path, monkeypatch, value):
     write_partition("NULL", "parquet")
     query = "SELECT key FROM 'key=*/*.parquet' ORDER BY key"
     assert run_query(query) == duckdb.sql(query).fetchall()
+
+
+@pytest.mark.parametrize("extension", ["parquet", "csv", "json"])
+def test_key_that_hive_types_omits_is_still_checked(tmp_path, monkeypatch, extension):
+    monkeypatch.chdir(tmp_path)
+    Path("shard=0x1F").mkdir()
+    monkeypatch.chdir("shard=0x1F")
+    write_partition("26-01-02", extension)
+    monkeypatch.chdir(tmp_path)
+    reader = f"read_{extension}('*/*/part.*', hive_types = {{shard: INTEGER}})"
+    with pytest.raises(PlanningError, match='hive key "key"'):
+        run_query(f"SELECT key FROM {reader}")
+    assert run_query(f"SELECT shard FROM {reader}") == [(31,)]

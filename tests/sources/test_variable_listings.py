@@ -266,3 +266,48 @@ def test_query_table_checks_a_file_in_an_identifier_or_beside_a_table(monkeypatc
             evaluate_variable(query)
     else:
         assert evaluate_variable(query) == duckdb.sql(query).fetchall()[0][0]
+
+
+@pytest.mark.parametrize("pattern", ["clean/*/", "clean/**/", "clea[n]/*/"])
+def test_glob_of_directories_misses_no_file_of_an_output(cluster, pattern):
+    cluster.run_job(submit_query(cluster, "0", "SELECT 1 AS id"))
+    query = f"SELECT count(*) FROM glob('{pattern}')"
+    assert evaluate_variable(query) == duckdb.sql(query).fetchall()[0][0]
+
+
+def read_beside_work_file(cluster, table):
+    write_ids("in/_ids.parquet", 5)
+    script = f"""
+        SET VARIABLE directory = 'in'; SET VARIABLE matches = (SELECT list(file) FROM glob('in/*.parquet'));
+        SET VARIABLE first = getvariable('matches')[1]; CREATE MACRO get_first() AS getvariable('first');
+        COPY (SELECT id, len(getvariable('matches')) FROM {table}) TO '{os.path.abspath("out")}' (FORMAT parquet)"""
+    cluster.run_request(JobRequest(script, JobSettings()))
+    return duckdb.sql("FROM 'out/*.parquet'").fetchall()
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "'in/_ids.parquet'",
+        "read_parquet(['in/_ids.parquet'])",
+        "read_parquet(getvariable('directory') || '/_ids.parquet')",
+        "query_table('in/_ids.parquet')",
+    ],
+)
+def test_explicit_path_is_read_although_a_glob_matches_it(cluster, table):
+    assert read_beside_work_file(cluster, table) == [(5, 1)]
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "read_parquet(getvariable('matches'))",
+        "read_parquet(get_first())",
+        "read_parquet(getvariable('fir' || 'st'))",
+        "query_table(getvariable('first'))",
+        "query('FROM read_parquet(''' || get_first() || ''')')",
+    ],
+)
+def test_work_file_that_comes_from_a_glob_is_refused(cluster, table):
+    with pytest.raises(PlanningError, match="marks unfinished"):
+        read_beside_work_file(cluster, table)

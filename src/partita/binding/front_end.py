@@ -10,6 +10,7 @@ import duckdb
 import msgspec
 
 from partita.binding.definitions import Dependencies, list_defined_names, list_names
+from partita.binding.path_origins import PathOrigins
 from partita.binding.script_database import (
     MissingPathsError,
     ScriptFiles,
@@ -126,7 +127,8 @@ class _ScriptBinder:
         self._script = _remove_unused_views(script, self._dependencies)
         self._binder = binder
         self._sources = SourceTables(binder, resolve, file_connection)
-        self._names = ScriptNames(binder, self._dependencies, self._sources.create_table)
+        self._path_origins = PathOrigins(binder, self._dependencies)
+        self._names = ScriptNames(binder, self._dependencies, self._create_table)
         self._tables = ScriptTables(binder, lambda query: self._names.replacer.replace_readers(query))
         self._variables = TableVariables(binder)
         self._has_file_variable = False
@@ -219,9 +221,7 @@ class _ScriptBinder:
         if references[0].has_from:
             # DuckDB reads these files itself, but resolve must check them and record a read of the job's output.
             path_names = PATH_FUNCTION_NAMES - list_defined_names(self._names.definitions, "macro")
-            replacer = replace(
-                self._names.replacer, record_paths=self._sources.record_paths, path_function_names=path_names
-            )
+            replacer = replace(self._names.replacer, record_paths=self._record_paths, path_function_names=path_names)
             query = replacer.replace_readers(f"SELECT {statement.body}")
             sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
         self._variables.check_resolved(sql, references)
@@ -233,9 +233,16 @@ class _ScriptBinder:
         nested_references = list_nested_references(references, self._binder)
         check_client_functions(statement, [*references, *nested_references], self._script.functions)
         self._has_file_variable |= bool(query)
+        self._path_origins.add_variable(statement.name, references)
         self._sources.set_variable(statement, self._script, query, handle_paths)
         self._variables.remove_variable(statement.name)
         self._names.replacer.discard_query_calls()
+
+    def _create_table(self, call: ReaderCall) -> str:
+        return self._sources.create_table(self._path_origins.mark_explicit_paths(call, self._names.definitions))
+
+    def _record_paths(self, call: ReaderCall) -> Sequence[str]:
+        return self._sources.record_paths(self._path_origins.mark_explicit_paths(call, self._names.definitions))
 
     def _needs_job(self, statement: SetupStatement, sql: str) -> bool:
         """sql is statement with replaced readers."""

@@ -27,7 +27,7 @@ from partita.planner.planner import plan_job
 from partita.sources.defects import hash_directories
 from partita.sources.listing import get_listing_format, make_absolute
 from partita.sources.output_patterns import may_match_output
-from partita.sources.output_reads import select_output_directories, select_output_files
+from partita.sources.output_reads import find_commit_names, select_output_directories, select_output_files
 from partita.sources.resolve import resolve_source
 from partita.sources.resolved_inputs import ResolvedInputs, list_input_files
 from partita.sources.versions import compute_input_digest
@@ -80,7 +80,8 @@ def plan_request(
     own_paths = _find_own_paths(files, table_paths, script.output_path, manifest)
     # The patterns count too, because an absent output matches none.
     is_table, listed_paths = request.settings.table is not None, {file.path for file in files}
-    reads_output = bool(own_paths) or (
+    # A file with the name of an output's file may be that file, on a mount that generates its inode numbers.
+    reads_output = bool(own_paths or (manifest and find_commit_names(files, manifest))) or (
         request.overwrite
         and any(may_match_output(item.source, script, is_table=is_table, other_paths=listed_paths) for item in sources)
     )

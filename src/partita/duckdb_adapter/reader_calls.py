@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from partita.duckdb_adapter import bound_plan as bound
@@ -23,6 +23,10 @@ _VALUE_FUNCTION_NAMES = frozenset(
 """DuckDB parses these as columns, and calls them without parentheses."""
 
 
+class ExplicitPaths(tuple[str, ...]):
+    """The paths of a reader that no result of glob() has influenced. Any others get the checks of its matches."""
+
+
 @dataclass(frozen=True)
 class ReaderCall:
     function_name: str | None
@@ -30,6 +34,8 @@ class ReaderCall:
     paths: tuple[str, ...]
     options: tuple[tuple[str, str], ...] = ()
     """Named arguments, with their values as SQL."""
+    path_expressions: tuple[Json, ...] = field(default=(), compare=False)
+    """The syntax trees from which paths were computed, including the arguments of an enclosing query()."""
 
 
 def evaluate_reader_call(function: Json, binder: Binder, parameter_names: Collection[str] = ()) -> ReaderCall:
@@ -46,7 +52,7 @@ def evaluate_reader_call(function: Json, binder: Binder, parameter_names: Collec
     if len(positional) != 1:
         raise PlanningError(f"{name} takes one path or list of paths, but got {len(positional)} unnamed arguments")
     _check_parameters(f"The path of {name}", positional[0], parameter_names)
-    return ReaderCall(name, _evaluate_paths(name, positional[0], binder), tuple(options))
+    return ReaderCall(name, _evaluate_paths(name, positional[0], binder), tuple(options), (positional[0],))
 
 
 def split_argument(argument: Json) -> tuple[str, Json]:

@@ -37,6 +37,8 @@ class ReaderReplacer:
     query_function_names: Collection[str] = ()
     """A call of query or query_table that reads files becomes a subquery, if its name is among these."""
     is_in_definition: bool = False
+    query_arguments: tuple[Json, ...] = ()
+    """Of the calls of query and query_table whose SQL is being visited."""
     _calls: list[tuple[Json, ReaderCall, bool]] = field(default_factory=list)
     """Each replaced reader, with its arguments at that time, and whether a view or a macro calls it."""
     _ctes: list[Json] = field(default_factory=list)
@@ -154,7 +156,8 @@ class ReaderReplacer:
                 f"FROM {quote_string(table)}" if table in paths else f"FROM query_table({quote_string(table)})"
                 for table in tables
             )
-        replaced = replace(self, view_names=table_names).replace_readers(sql)
+        arguments = (*self.query_arguments, function["arguments"][0]["expression"])
+        replaced = replace(self, view_names=table_names, query_arguments=arguments).replace_readers(sql)
         return self.binder.print_query(self.binder.parse_query(replaced)) if replaced != sql else ""
 
     def _evaluate_argument(self, expression: Json) -> Any:
@@ -167,7 +170,7 @@ class ReaderReplacer:
         listing_arguments = function["arguments"][:1]
         listing_arguments += (item for item in function["arguments"][1:] if split_argument(item)[0] == "allow_empty")
         call = evaluate_reader_call({**function, "arguments": listing_arguments}, self.binder, self.parameter_names)
-        paths = self.record_paths(call)
+        paths = self.record_paths(self._add_query_arguments(call))
         ordinality = " WITH ORDINALITY" * (node.get("with_ordinality") == "WITH_ORDINALITY")
         if name == "glob" and len(function["arguments"]) == 1:  # One string keeps the syntax tree small.
             text = quote_string(json.dumps(paths))
@@ -188,8 +191,12 @@ class ReaderReplacer:
                 "files are read in parallel",
                 "pass filename = true, and number the rows of each file with row_number() OVER (PARTITION BY filename)",
             )
+        call = self._add_query_arguments(call)
         # The subquery hides the table's rowid.
         return self._replace_table(node, edits, f"(FROM {quote_identifier(self.create_table(call))})", default_alias)
+
+    def _add_query_arguments(self, call: ReaderCall) -> ReaderCall:
+        return replace(call, path_expressions=(*call.path_expressions, *self.query_arguments))
 
     def _replace_table(self, node: Json, edits: QueryEdits, sql: str, default_alias: str) -> Json:
         edits.replace_table(node, sql if node["alias"] else f"{sql} AS {quote_identifier(default_alias)}")

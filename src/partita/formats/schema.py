@@ -77,7 +77,11 @@ def bind_schema(
         pinned_options["filename"] = quote_string(filename_column)
     expressions = _build_filename_expressions(filename_column, paths)
     key_names = tuple(column.name for column in hive_columns.values() if fold_case(column.name) in stored_names)
-    refused_fields = () if "hive_types" in options else _refuse_changed_keys(hive_columns, representative_paths)
+    detected_columns = hive_columns
+    if "hive_types" in options:  # Without autocast, each key that the option omits is a VARCHAR.
+        stated_columns = bind_columns(connection, format_name, bound_paths, {**options, "hive_types_autocast": "false"})
+        detected_columns = {key: column for key, column in hive_columns.items() if column not in stated_columns}
+    refused_fields = _refuse_changed_keys(detected_columns, representative_paths)
     return ResolvedSchema(columns, pinned_options, tuple(generated_names), expressions, refused_fields, key_names)
 
 

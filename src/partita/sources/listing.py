@@ -77,6 +77,8 @@ class Expansion:
     """Those that glob() returns besides paths, without a final slash."""
     name_order: Sequence[str] = ()
     """If the pattern can match directories, these and paths in the order of glob()."""
+    matches_files: bool = True
+    """False if the pattern ends in a wildcard and a slash, which glob lacks."""
 
     def iterate_entry_ids(self, paths: Iterable[str]) -> Iterator[int]:
         """Yields the entry id of each path. It is 0 for a symbolic link, and outside the directories of the matches."""
@@ -212,7 +214,8 @@ def _expand_glob(
         walker.list_directories(directories)
         has_directories = matches_directories(pattern, output_format or "")
         matched_directories = walker.select_matched_directories(directories) if has_directories else []
-        if has_directories and GLOB_CHARACTER.search(file_component):  # The pattern ends in a slash.
+        matches_files = not (has_directories and GLOB_CHARACTER.search(file_component))
+        if not matches_files:
             directories = []
         outputs = walker.find_output_names(directories, marker_name, output_format) if output_format else {}
         names_by_directory = {
@@ -252,6 +255,7 @@ def _expand_glob(
         listings=walker.entries,
         name_order=name_order,
         matched_directories=tuple(path for path in matched_directories if path not in output_directories),
+        matches_files=matches_files,
     )
 
 

@@ -46,7 +46,7 @@ def find_committed_files(
     Within an output's directory, the glob must list all of the manifest's files that it matches. The manifest must name
     all of read_paths there, which default to the listed paths.
     """
-    if expansion.glob is None or expansion.glob.endswith(OUTPUT_MANIFEST_NAME):
+    if expansion.glob is None or expansion.glob.endswith(OUTPUT_MANIFEST_NAME) or not expansion.matches_files:
         return {}
     directories = set(expansion.marked_directories)
     listed_paths = set(expansion.paths if directories else ()) - expansion.output_directories

@@ -9,6 +9,7 @@ import duckdb
 import msgspec
 import xxhash
 
+from partita.duckdb_adapter.reader_calls import ExplicitPaths
 from partita.duckdb_adapter.reader_options import (
     PATH_FUNCTION_NAMES,
     READER_FORMATS,
@@ -49,8 +50,10 @@ def resolve_source(
     if not paths:
         raise PlanningError(f"{function_name} needs at least one path")
     try:
-        arguments = (file_format, tuple(paths), bool(evaluate_option(connection, options, "allow_empty", "BOOLEAN")))
-        listing = resolved_inputs.list_files(arguments)
+        allows_empty_pattern = bool(evaluate_option(connection, options, "allow_empty", "BOOLEAN"))
+        listing = resolved_inputs.list_files(
+            (file_format, tuple(paths), allows_empty_pattern), isinstance(paths, ExplicitPaths)
+        )
         resolved_inputs.serve_objects(connection, paths, listing.files)
         if not listing.files:
             raise build_no_match_error(paths[0])
@@ -111,7 +114,8 @@ def _resolve_paths(
     allows_empty_pattern = function_name in ("glob", "read_text", "read_blob") or bool(
         evaluate_option(connection, options, "allow_empty", "BOOLEAN")
     )
-    listing = resolved_inputs.list_files((get_listing_format(function_name), tuple(paths), allows_empty_pattern))
+    arguments = (get_listing_format(function_name), tuple(paths), allows_empty_pattern)
+    listing = resolved_inputs.list_files(arguments, isinstance(paths, ExplicitPaths))
     if function_name == "sniff_csv" and len(listing.schema_paths) != 1:
         raise PlanningError(f"{function_name} reads one file, but {paths[0]} matches {len(listing.schema_paths)}")
     resolved_inputs.serve_objects(connection, paths, listing.files)

@@ -89,13 +89,14 @@ class ResolvedInputs:
         self._pass_count = 0
         self._synchronized_count = -1
 
-    def list_files(self, arguments: ListingArguments) -> Listing:
+    def list_files(self, arguments: ListingArguments, has_explicit_paths: bool = False) -> Listing:
         """Lists the files at the first call with these arguments. Every listing has the same version of a path."""
 
         def list_once() -> Matches:
             min_count = thresholds.MAX_VERSIONED_FILE_COUNT + 1 if self._may_defer else math.inf
             matches = match_patterns(*arguments, self._output_path, min_count)
-            self._check_globbed_paths(*arguments[:2])
+            if not has_explicit_paths:
+                self._check_globbed_paths(*arguments[:2])
             if not (any(matches.entry_ids) and self._can_defer_versions(matches)):
                 matches.entry_ids = ()
             self._read_matches(matches, [path for path, entry_id in matches.iterate_entries() if not entry_id])

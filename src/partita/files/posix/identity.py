@@ -9,6 +9,16 @@ from partita.files.posix.real_paths import OUTAGE_ERRNOS, resolve_real_path
 from partita.model.paths import is_object_url
 
 
+def read_inode_number(path: str) -> int | None:
+    """All mounts of a file service show the same one. Returns None for an absent or inaccessible path, and a URL."""
+    try:
+        return os.stat(path).st_ino
+    except OSError as error:
+        if error.errno in OUTAGE_ERRNOS:
+            raise
+        return None
+
+
 class DirectoryIdentifier:
     """Caches its results, so it serves one comparison. The methods raise OSError during an outage."""
 
