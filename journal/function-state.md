@@ -36,6 +36,7 @@ The search for uses (`find_settings`) is deleted. `program_changes.py` remains f
 | A process's own state | `sys`, `logging`, pools, IPython's `builtins.runfile` | The closed list in `process_state.py` |
 | What each import creates differently | The order of `list(set)`, a start time, a table by `id()` | Three more processes with other hash seeds show the unstable parts of a variable, and only its other parts count. A value that a setter or a statement can replace, such as a random seed, is still sent. |
 | Initialization on first use | `_is_ready = True`, py3langid's model | Workers call the initializer, if a new process then has an equal variable. A copied flag would skip its native calls. |
+| A client that is created on first use | `huggingface_hub`'s, after a download | The worker's own, if it holds a socket or TLS context, and only a function without parameters creates it |
 | A cache that cannot be pickled | `numpy.finfo._finfo_cache`, lxml's paths | Omitted if only getters fill it and the program does not name it. A function that is refused with variables named `*cache` is tried without them. |
 
 The last row is a guess, and applies only where the alternative is a refusal. Without it, a notebook that trains and a trial call of

@@ -8,5 +8,6 @@
 
 **Fix.** It imports the others after it has loaded the function, and records their files. Workers import them with those files and the
 program's working directory. Such a function starts that process at each submission, since no variable shows an edit.
+If the import fails on the submitting machine, only the files that it had opened until then count.
 
 **Tests.** `tests/api/test_import_inputs.py`.

@@ -12,7 +12,7 @@ from tests.support.stored_functions import (
 )
 
 PACKAGE = """
-import concurrent.futures, functools, hashlib, os, random, time, weakref
+import concurrent.futures, functools, hashlib, os, random, ssl, time, weakref
 STARTED_AT, SEED, WORDS = time.time(), random.random(), list({"a", "b", "c", "d", "e", "f"})
 OPTIONS = {"created_at": time.time(), "limit": 1}
 TABLE = TABLE_ALIAS = {"a": 1}
@@ -45,6 +45,12 @@ def get_options(): return {"limit": 1}
 def set_option(limit): get_options()["limit"] = limit
 @functools.cache
 def load_words(language): return ["a"]
+_client = None
+def get_client():
+    global _client
+    if _client is None: _client = {"context": ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), "requests": []}
+    return _client
+def download(name): get_client()["requests"].append(name)
 def get_umask():
     global _is_ready
     if not _is_ready:
@@ -78,12 +84,13 @@ getter = Getter()
         ("package.get_umask()", "package.get_umask()", 0o123),
         ("package.find_model(b'a')", "package.find_model(b'a').hexdigest()[:4]", "0cc1"),
         ("package.start_pool(1)", "package.get('LIMIT')", 1),
+        ("package.download('model')", "package.get_client()['requests']", []),
         ("package.set_option(5)", "package.get('get_options')()", {"limit": 5}),
     ],
     ids=[
         *("constructor", "local_import", "class_method", "deleted", "added", "replaced_alias", "random_default"),
         *("clock_default", "beside_clock", "unordered", "beside_resource", "initializer", "native_memo", "resource"),
-        "cached_result",
+        *("connection", "cached_result"),
     ],
 )
 def test_change_of_a_package_is_sent(tmp_path, statements, expression, expected):

@@ -17,6 +17,7 @@ from partita.udf.child_process import ChildProcess
 from partita.udf.classes import CACHE_WRAPPER_TYPE
 from partita.udf.code_names import has_result, list_parameters, list_paths
 from partita.udf.library_digests import (
+    UNRESOLVED,
     Leaves,
     LibraryDigests,
     hash_fresh_modules,
@@ -30,7 +31,7 @@ from partita.udf.modules import get_importable_name, is_library_module
 from partita.udf.omitted_attributes import can_copy
 from partita.udf.process_state import is_host_object, is_resource_class
 from partita.udf.program_changes import Use
-from partita.udf.state_digest import read_attributes
+from partita.udf.state_digest import StateHasher, read_attributes
 from partita.udf.variables import (
     CALL_SUFFIX,
     VariableKey,
@@ -100,6 +101,9 @@ def find_changes(
     changed_keys -= {key for key, value in values.items() if is_host_object(value) or _is_import_cache(key, fresh)}
     changed_keys -= {key for key in values if not sends_caches and is_cache_name(key) and not _is_named(key, uses)}
     initializers = _map_initializers({key: values[key] for key in changed_keys & values.keys()}, fresh)
+    # Each process opens its own connections. No argument has configured these.
+    changed_keys -= {key for key in initializers if _holds_connection(values[key])}
+    initializers = {key: item for key, item in initializers.items() if key in changed_keys}
     while initializers:  # One that does not reproduce its variable has not run, or the program has changed its result.
         module_names = tuple(sorted({key.module_name for key in changed_keys}))
         initialized = _hash_initialized_modules(baseline.root_names, _sort_keys(initializers.values()), module_names)
@@ -134,6 +138,11 @@ def find_changes(
         _sort_keys(initializers.values()),
         registrations,
     )
+
+
+def _holds_connection(value: object) -> bool:
+    classes = () if can_copy(value) else StateHasher({}).describe_value(value).classes
+    return any(base.__module__ in ("_socket", "_ssl") for cls in classes for base in cls.__mro__)
 
 
 def _is_result(key: VariableKey) -> bool:
@@ -177,6 +186,7 @@ def _list_differences(digests: dict[str, Any], fresh_digests: dict[str, Any]) ->
         for module_name, members in digests.items()
         if (fresh_members := fresh_digests.get(module_name)) is not None and members != fresh_members
         for name, _ in members.items() ^ fresh_members.items()
+        if members.get(name) != UNRESOLVED
     }
     return {key for key in keys if (key.module_name, key.qualified_name.rpartition(".")[0]) not in keys}
 

@@ -70,6 +70,9 @@ _NATIVE_ATTRIBUTES: dict[type, tuple[str, ...]] = {
 }
 _VALUE_MODULES = {"datetime", "decimal", "zoneinfo", "array", "builtins", "numpy"}
 """Their native objects have a __reduce__ method that is cheap and has no side effect."""
+_LAZY_IMPORT_TYPE: Any = getattr(types, "LazyImportType", None)
+UNRESOLVED = -1
+"""The digest of a `lazy import` of Python 3.15 that has not run."""
 _MAX_LABEL_COUNT = 256
 _MIN_TABLE_LENGTH = 10_000
 
@@ -84,12 +87,15 @@ class LibraryDigests:
     registrations: set[tuple[VariableKey, str]] = field(default_factory=set)
     """Abstract classes, each with the repr of a virtual subclass."""
 
-    def add_modules(self, module_names: Iterable[str]) -> None:
+    def add_modules(self, module_names: Iterable[str], *, resolves_imports: bool = False) -> None:
         process_ids, memo = map_process_objects().keys(), dict[int, tuple[int, object]]()
         tables: _Tables = {}
         for module_name in (name for name in module_names if name not in self.modules):
             digests = self.modules[module_name] = {}
             for name, value in _list_members(module_name):
+                if type(value) is _LAZY_IMPORT_TYPE and resolves_imports:
+                    with suppress(Exception):  # The module may be absent on this platform.
+                        value = value.resolve()
                 if (entry := memo.get(id(value))) is None:
                     entry = memo[id(value)] = hash_value(value, process_ids, tables), value
                 digests[name] = entry[0]
@@ -115,12 +121,12 @@ def hash_fresh_modules(
     earlier_names = list_loaded_packages()
     import_installed_modules(root_names)
     package_names = package_names | (list_loaded_packages() - earlier_names)
-    digests, loaded_names = hash_loaded_modules(module_names, package_names), set(sys.modules)
+    loaded_names, digests = set(sys.modules), hash_loaded_modules(module_names, package_names)
     selected_names = _select_modules(module_names, package_names)
-    for name in (name for name in selected_names if name not in sys.modules):
+    for name in (name for name in selected_names if name not in digests.modules):
         import_installed_modules([name])
         new_names, loaded_names = sys.modules.keys() - loaded_names, set(sys.modules)
-        digests.add_modules(new_names & selected_names.keys())
+        digests.add_modules(new_names & selected_names.keys(), resolves_imports=True)
     digests.read_registrations()
     digests.modules = dict.fromkeys(selected_names) | digests.modules
     return digests
@@ -128,7 +134,8 @@ def hash_fresh_modules(
 
 def hash_loaded_modules(module_names: Iterable[str], package_names: set[str]) -> LibraryDigests:
     digests = LibraryDigests(package_names=package_names)
-    digests.add_modules(name for name in _select_modules(module_names, package_names) if name in sys.modules)
+    names = [name for name in _select_modules(module_names, package_names) if name in sys.modules]
+    digests.add_modules(names, resolves_imports=True)
     digests.read_registrations()
     return digests
 
@@ -167,7 +174,7 @@ def hash_initialized_modules(
     for key in initializers:
         with suppress(Exception, SystemExit):  # Its variable then differs from the program's.
             key.get_value()()
-    (digests := LibraryDigests()).add_modules(name for name in module_names if name in sys.modules)
+    (digests := LibraryDigests()).add_modules(filter(sys.modules.__contains__, module_names), resolves_imports=True)
     return digests
 
 
@@ -239,6 +246,8 @@ def hash_value(value: Any, process_ids: Collection[int] = (), tables: _Tables | 
         has_state = value.__closure__ or value.__dict__ or value.__kwdefaults__
         if not has_state and LITERAL_TYPES.issuperset(map(type, value.__defaults__ or ())):
             return _hash_parts((value.__code__.co_filename, value.__code__.co_firstlineno, value.__defaults__))
+    elif cls is _LAZY_IMPORT_TYPE:
+        return UNRESOLVED
     elif issubclass(cls, type):
         return _hash_parts((type.__repr__(value),))
     elif cls in LITERAL_TYPES or is_resource_class(cls):

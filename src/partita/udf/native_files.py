@@ -68,8 +68,9 @@ def record_inputs(module_names: Collection[str]) -> Iterator[ImportInputs]:
 
     def watch_values(values: Iterable[object]) -> None:
         for item in (item for value in values for item in _list_items(value)):
-            if issubclass(type(item), str | PurePath) and os.path.isfile(str(item)):
-                add_watch(os.path.abspath(str(item)))
+            with suppress(AttributeError):  # The argument of a path's __init__ method is incomplete.
+                if issubclass(type(item), str | PurePath) and os.path.isfile(str(item)):
+                    add_watch(os.path.abspath(str(item)))
 
     def trace_call(frame: FrameType, event: str, result: object) -> Any:
         if frame.f_globals.get("__name__") in module_names:

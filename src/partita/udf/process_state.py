@@ -59,7 +59,10 @@ _PROCESS_NAMES = {
     "pandas.core.computation.expr": {f"{name}ExprVisitor.unsupported_nodes" for name in ("Base", "Pandas", "Python")},
     "scipy.sparse._data": {"name", "npfunc"},
     "scipy.spatial.distance": {"_METRIC_ALIAS"},
-    # Imports on demand.
+    # Imports and constants on demand.
+    "dataclasses": {"_MODULE_IDENTIFIER_RE"},
+    "urllib.parse": {"_hostprog", "_typeprog", "_portprog", "_hextobyte"},
+    "base64": {"_b32tab2", "_b32rev", "_a85chars", "_a85chars2", "_b85chars", "_b85chars2", "_b85dec"},
     "pyarrow._dataset": {"_dataset_pq"},
     "pyarrow._dataset_parquet": {
         *("parquet_encryption_enabled", "set_decryption_config", "set_decryption_properties", "set_encryption_config")
