@@ -22,6 +22,10 @@ Only the design in the product was built. The others were rejected from the code
 - A join's order starts with one side. The first version chose the side with more rows, whereas the planner streams the side with
   more bytes, so `LIMIT` on such a table lost its early stop. A side that unnests a scan comes first in any case, which keeps
   `dictionary JOIN lines` in the order of the lines.
+- A tester (a model) found that a union's key doubled with each self-join, because it counted as one key. The second side of a join
+  now gets a digest of it. The wider rows also started late materialization, whose trace of such a chain took exponential time; it
+  now remembers the shared subplans without a lineage. The same tester found that the keys counted towards the limit of one task, so
+  that `list()` over a small joined table was refused. They no longer do.
 - A test took DuckDB's order of a lateral `unnest` as the expected one. That order comes from a hash join, and is arbitrary.
 
 **Limits.** As with file order, the table's order does not decide `arg_min`, `arg_max`, `mode` or `DISTINCT` aggregates. A view is not

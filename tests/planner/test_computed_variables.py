@@ -3,6 +3,7 @@
 import pytest
 
 from partita.duckdb_adapter.variables import substitute_variables
+from partita.model.errors import UnsupportedQueryError
 from partita.model.settings import JobSettings
 from tests.planner.tables import build_script, scale_sources
 from tests.support.inline import run_script
@@ -79,3 +80,34 @@ def test_variable_may_be_the_subject_of_between(run_query):
 def test_condition_on_a_variable_guards_its_cast(run_query, rows):
     query = f"SELECT count(*) FROM {rows} {{0}} SIMILAR TO '[0-9]+' AND p.id = {{0}}::INTEGER"
     run_query(query.format("getvariable('pattern')"))
+
+
+@pytest.fixture
+def prices_path(tmp_path):
+    (path := tmp_path / "prices.csv").write_text("id,price\n1,2.50\n2,1.25\n")
+    return path
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT price::INTEGER AS price, {step} AS step FROM '{path}'",
+        "SELECT price::VARCHAR AS price FROM '{path}' WHERE id < {step}",
+        "SELECT price * 2 AS price FROM '{path}' WHERE {step} IS NULL OR id = 1",
+    ],
+)
+def test_variable_acts_as_a_constant_beside_a_cast_of_a_csv_column(run_query, prices_path, query):
+    run_query(query.format(step=STEP, path=prices_path))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT price::VARCHAR FROM '{path}' WHERE {step} > 0",
+        "SELECT CASE WHEN {step} > 0 THEN price::VARCHAR END AS price FROM '{path}'",
+        "SELECT id FROM read_csv('{path}', ignore_errors = true) WHERE {step} > 0 OR price > 2",
+    ],
+)
+def test_csv_reading_that_depends_on_the_value_of_a_variable_is_refused(run_query, prices_path, query):
+    with pytest.raises(UnsupportedQueryError, match="the value of a variable decides"):
+        run_query(query.format(step=STEP, path=prices_path))

@@ -7,6 +7,7 @@ import pytest
 
 from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
+from partita.optimizer.late_materialization import lineage
 from partita.planner.planner import plan_job
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
@@ -111,3 +112,21 @@ def test_limit_of_a_joined_table_reads_only_leading_rows():
         parse_script(f"{SETUP} {table}; COPY (FROM t LIMIT 5) TO 'output' (FORMAT parquet)"), JobSettings()
     ).plan
     assert [stage.row_limit for stage in plan.stages if stage.row_limit] == [5]
+
+
+def test_ordered_chain_of_self_joins_in_unions_grows_linearly(monkeypatch):
+    calls = []
+    trace_union = lineage._Tracer._trace_union
+    monkeypatch.setattr(lineage._Tracer, "_trace_union", lambda *values: calls.append(1) or trace_union(*values))
+    rows = "SELECT a.id, b.host FROM t a JOIN t b ON a.host = b.id UNION ALL FROM t WHERE id < 0"
+    tables = "CREATE TABLE t AS FROM pages;" + f"CREATE OR REPLACE TABLE t AS {rows};" * 7
+    plan = run_script(f"{SETUP} {tables} COPY (FROM t ORDER BY id) TO 'output' (FORMAT parquet)").plan
+    assert sum("md5_number" in stage.sql for stage in plan.stages) == 6, "each inner side's union key needs a digest"
+    assert len(calls) < 100
+
+
+def test_sort_keys_do_not_make_a_small_table_too_large_for_one_task():
+    duckdb.execute("COPY (FROM range(6000) t(id)) TO 'ids.parquet'")
+    table = "CREATE TABLE t AS FROM 'ids.parquet' a JOIN 'ids.parquet' b USING (id)"
+    run_script(f"{table}; COPY (SELECT list(id ORDER BY id) FROM t) TO 'output' (FORMAT parquet)")
+    assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(list(range(6000)),)]

@@ -7,11 +7,12 @@ runs after most others, so its rule is applied to DuckDB's optimized plan over t
 import re
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from partita.duckdb_adapter import bound_plan as bound
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.bound_expressions import VARIABLE_PREFIX
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, walk_plan
 from partita.duckdb_adapter.function_registry import list_function_names
 from partita.duckdb_adapter.types import Json, read_type
@@ -39,9 +40,13 @@ def find_reader_casts(
     query: str, csv_sources: Mapping[str, Source], binder: Binder, bounds: CastBounds | None
 ) -> dict[int, dict[int, ReaderCast]]:
     """Returns the casts by the table index of the scan, and by the index of the column in its table."""
-    if not csv_sources or bounds == CastBounds(0, 0):
+    if not csv_sources:
         return {}
     (plan,) = binder.serialize_plan(query)["plans"]
+    if has_variable_condition(plan) and any(_may_become_cast_list(node, csv_sources) for node in walk_plan(plan)):
+        raise refuse_cast("a CSV column", "the value of a variable decides whether DuckDB casts the file's text")
+    if bounds == CastBounds(0, 0):
+        return {}
     # in_clause replaces a long IN list by a join, which stops a cast. A reader absorbs its file filters before that.
     casts = _find_optimized_casts(query, plan, csv_sources, binder, (*TABLE_ONLY_OPTIMIZERS, "in_clause"))
     select_lists = [node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
@@ -55,9 +60,47 @@ def find_reader_casts(
         )
     counts = _count_cast_columns(plan, casts, csv_sources)
     bounds = bounds or CastBounds(0, 0)
+    if any(_is_constant_variable(item) for items in select_lists for item in items):
+        bounds = replace(bounds, min_column_count=0)  # EXPLAIN takes the variable's placeholder for a cast.
     if sum(counts) < bounds.min_column_count or sum(map(bool, counts)) > bounds.max_scan_count:
         raise refuse_cast("a CSV column", "DuckDB's plan does not show whether it casts the file's text")
     return casts
+
+
+def has_variable_condition(node: Any) -> bool:
+    """Whether a boolean in node reads a computed variable and no column, so that DuckDB simplifies by its value."""
+    if isinstance(node, list):
+        return any(map(has_variable_condition, node))
+    if not isinstance(node, dict):
+        return False
+    is_boolean = "expression_class" in node and node.get("return_type", {}).get("id") == "BOOLEAN"
+    return (is_boolean and _is_constant_variable(node)) or has_variable_condition(list(node.values()))
+
+
+def _is_constant_variable(expression: Json) -> bool:
+    return not _find_references(expression) and VARIABLE_PREFIX in str(expression)
+
+
+def _may_become_cast_list(node: Json, csv_sources: Mapping[str, Source]) -> bool:
+    """Whether node is a projection over a CSV scan with an item that is, or may simplify to, a cast of a column."""
+    if node["type"] != "LOGICAL_PROJECTION":
+        return False
+    scans = (item for item in walk_plan(node) if item["type"] == "LOGICAL_GET")
+    reads_csv = any((scan.get("function_data") or {}).get("table") in csv_sources for scan in scans)
+    return reads_csv and any(
+        _is_column_cast(item) or (has_variable_condition(item) and _contains_column_cast(item))
+        for item in node["expressions"]
+    )
+
+
+def _is_column_cast(node: Json) -> bool:
+    return node.get("type") == "OPERATOR_CAST" and node["children"][0]["type"] == "BOUND_REF"
+
+
+def _contains_column_cast(node: Any) -> bool:
+    if isinstance(node, dict):
+        return _is_column_cast(node) or _contains_column_cast(list(node.values()))
+    return isinstance(node, list) and any(map(_contains_column_cast, node))
 
 
 def _count_cast_columns(
@@ -147,7 +190,7 @@ def _find_uniform_casts(select_list: Sequence[Json]) -> dict[int, ReaderCast | N
                 for child in node:
                     visit_node(child)
 
-    if all(item["type"] in ("BOUND_REF", "OPERATOR_CAST") for item in select_list):
+    if all(item["type"] in ("BOUND_REF", "OPERATOR_CAST") and not _is_constant_variable(item) for item in select_list):
         for item in select_list:
             visit_node(item, is_select_item=True)
     return casts if any(casts.values()) else {}

@@ -5,7 +5,7 @@ from itertools import dropwhile
 
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.csv_cast_bounds import walk_plan
-from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS
+from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS, has_variable_condition
 from partita.duckdb_adapter.types import Json
 from partita.ir.context import PlanContext
 from partita.ir.expressions import find_attributes
@@ -25,7 +25,14 @@ def find_read_columns(query: str, sources: Mapping[str, Source], binder: Binder)
     sources = {name: source for name, source in sources.items() if source.skips_invalid_rows}
     if not sources:
         return {}
-    bound_indexes = dict(_list_scans(binder.serialize_plan(query)["plans"][0], sources)).keys()
+    (bound_plan,) = binder.serialize_plan(query)["plans"]
+    bound_indexes = dict(_list_scans(bound_plan, sources)).keys()
+    if bound_indexes and has_variable_condition(bound_plan):
+        raise UnsupportedQueryError(
+            "With ignore_errors, a condition on a variable from a table alone",
+            "the value of a variable decides which columns DuckDB reads, and so which rows it drops",
+            "store the rows of the CSV file in a table first",
+        )
     try:
         read_names = dict(_list_scans(binder.optimize_query(query, _DISABLED_OPTIMIZERS), sources))
         if not read_names.keys() <= bound_indexes:

@@ -23,6 +23,7 @@ from partita.ir.context import PlanContext
 from partita.ir.expressions import (
     TRUE,
     AggregateCall,
+    Attribute,
     Expression,
     Literal,
     SortKey,
@@ -36,14 +37,16 @@ from partita.ir.expressions import (
 from partita.ir.positions import add_digest, add_ordinal, add_row_id, add_source_order
 from partita.ir.recursion import Recursion
 from partita.ir.sharing import has_free_domain, list_open_recursion_ids, read_shared_attribute, walk_plan
-from partita.ir.types import BIGINT, BLOB
+from partita.ir.types import BIGINT, BLOB, UHUGEINT
 from partita.ir.uniqueness import is_lookup_join, is_reverse_lookup_join
+from partita.model import thresholds
+from partita.model.plan import POSITION_COLUMN
 
 IMPLICIT_ORDER_NAME = "__partita_insertion_order"
 """Of the sort key of a union that no ORDER BY has filled. LIMIT, windows and aggregates use it, but no output does."""
 STATED_ORDER_NAME = "__partita_stated_order"
 _MAX_INNER_KEY_COUNT = 3
-"""A join's second side with more sort keys gets their digest, or else a chain of self-joins would double them."""
+"""A join's second side with more keys, or a union's, gets their digest. A chain of self-joins would double them."""
 _AFTER_ALL_SORT_KEYS = Literal(r"CAST('\xFF' AS BLOB)", BLOB)
 
 Orders = tuple[SortKey, ...]
@@ -78,6 +81,12 @@ def add_table_order(operator: op.Operator, context: PlanContext) -> _OrderedRows
         case op.Join() if (index := _find_streamed_side(operator, context)) is not None:
             return _order_child(operator, index, add_table_order, context)
     return operator, ()
+
+
+def is_order_key(attribute: Attribute) -> bool:
+    """Whether attribute looks like a sort key that the planner has added. Only a size limit may depend on it."""
+    is_number = (attribute.name, attribute.type) in (("row_id", UHUGEINT), ("row_number", BIGINT))
+    return is_number or attribute.name in (POSITION_COLUMN, op.ORDINAL_NAME, IMPLICIT_ORDER_NAME, STATED_ORDER_NAME)
 
 
 def remove_table_marks(root: op.Operator, context: PlanContext) -> op.Operator:
@@ -182,7 +191,7 @@ def _order_join(join: op.Join, context: PlanContext) -> _OrderedRows:
     )
     step = -1 if is_swapped else 1
     (outer, outer_orders), (inner, inner_orders) = (_add_total_order(side, context) for side in join.children[::step])
-    if len(inner_orders) > _MAX_INNER_KEY_COUNT:
+    if len(inner_orders) > _MAX_INNER_KEY_COUNT or any(map(_is_union_key, inner_orders)):
         inner, digest = add_digest(inner, tuple(key.attribute for key in inner_orders), context)
         inner_orders = (SortKey(digest),)
     if join.kind == "full":  # Each side may have an unmatched row without any sort key.
@@ -199,24 +208,28 @@ def _rank_side(side: op.Operator, context: PlanContext) -> tuple[bool, int]:
 
 
 def _order_union(union: op.UnionAll, key_name: str, context: PlanContext) -> _OrderedRows:
+    """The key counts as narrow at any depth, so that it does not start a search for late materialization."""
     branches, origins = [], []
     for index, (branch, columns) in enumerate(zip(union.branches, union.origins, strict=True)):
         branch, orders = _add_total_order(branch, context)
         branch, branch_index = context.define_attribute(branch, "branch", build_integer(index))
-        branch, key = context.define_attribute(branch, key_name, _encode_orders((SortKey(branch_index), *orders)))
-        branches.append(branch)
+        key = Attribute(context.allocate_id(), key_name, BLOB, thresholds.NARROW_VALUE_BYTES)
+        branches.append(op.extend_operator(branch, {key: _encode_orders((SortKey(branch_index), *orders))}))
         origins.append((*columns, key))
-    keys = [columns[-1] for columns in origins]
-    key = replace(context.copy_attribute(keys[0]), width=max(item.width for item in keys))
+    key = context.copy_attribute(key)
     return op.UnionAll(tuple(branches), (*union.outputs, key), tuple(origins), label=union.label), (SortKey(key),)
 
 
 def _encode_orders(orders: Sequence[SortKey]) -> Expression:
     """Appends the key of an inner union as it is, because encoding it again could double its length."""
     parts: list[Expression] = []
-    for is_encoded, keys in groupby(orders, lambda key: key.attribute.name in (IMPLICIT_ORDER_NAME, STATED_ORDER_NAME)):
+    for is_encoded, keys in groupby(orders, _is_union_key):
         if is_encoded:
             parts += [build_coalesce([key.attribute, _AFTER_ALL_SORT_KEYS]) for key in keys]
         else:
             parts.append(build_sort_key(list(keys)))
     return build_infix("||", parts, BLOB)
+
+
+def _is_union_key(key: SortKey) -> bool:
+    return key.attribute.name in (IMPLICIT_ORDER_NAME, STATED_ORDER_NAME)

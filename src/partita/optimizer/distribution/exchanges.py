@@ -28,6 +28,7 @@ from partita.ir.operators import (
 )
 from partita.ir.recursion import LocalRecursion
 from partita.ir.sharing import list_shared_ids
+from partita.ir.table_order import is_order_key
 from partita.ir.types import UBIGINT, ScalarType, contains_type
 from partita.model import thresholds
 from partita.model.errors import UnsupportedQueryError
@@ -97,6 +98,12 @@ def insert_exchanges(root: Operator, context: PlanContext) -> Operator:
     return operator
 
 
+def _is_within_limit(rows: Operator, context: PlanContext) -> bool:
+    """Whether rows may go to one task. The limit applies to the query's values, without the planner's sort keys."""
+    values = tuple(attribute for attribute in rows.attributes if not is_order_key(attribute))
+    return is_provably_small(Project(rows, values, {}), context)
+
+
 def _has_large_state_in_one_task(aggregate: Aggregate, context: PlanContext) -> bool:
     """DuckDB cannot spill the state of a call such as string_agg, and a task without a key range cannot be split."""
     return (
@@ -112,7 +119,7 @@ def _place_grouping(operator: Aggregate | Window | TopK, context: PlanContext) -
         _, operator = split_aggregate(operator, context)
     elif isinstance(operator, TopK) and not operator.keys:
         operator = replace(operator, child=_reduce_to_candidates(operator, context))
-    elif not operator.keys and not is_provably_small(operator.child, context):
+    elif not operator.keys and not _is_within_limit(operator.child, context):
         raise _refuse_global_operator(operator)
     return replace(operator, child=Shuffle(operator.child, "hash" if operator.keys else "broadcast", operator.keys))
 
@@ -122,7 +129,7 @@ def _reduce_to_candidates(limit: TopK, context: PlanContext) -> Operator:
     count = limit.count + limit.offset
     task_result_bytes = count * estimate_width(limit.attributes)
     if task_result_bytes > SMALL_RELATION_BYTES:
-        if is_provably_small(limit.child, context):
+        if _is_within_limit(limit.child, context):
             return limit.child
         raise UnsupportedQueryError("A LIMIT or OFFSET this large", _TOO_LARGE, "add ORDER BY")
     partial = TopK(limit.child, (), limit.orders, count, is_partial=True)
@@ -230,11 +237,10 @@ def _place_join_without_keys(join: Join, context: PlanContext) -> Join:
         first_row = TopK(Project(join.right, (), {}), (), (), 1)
         is_single = derive_distribution(join.right, context).is_single
         join = replace(join, right=first_row if is_single else _place_grouping(first_row, context))
-    if join.is_symmetric and not is_provably_small(join.right, context):
+    is_left_smaller = is_provably_small(join.left, context) or not _is_within_limit(join.right, context)
+    if join.is_symmetric and not is_provably_small(join.right, context) and is_left_smaller:
         join = _swap_sides(join)
-    if not is_provably_small(join.right, context) or (
-        join.kind == "full" and not is_provably_small(join.left, context)
-    ):
+    if not _is_within_limit(join.right, context) or (join.kind == "full" and not _is_within_limit(join.left, context)):
         raise UnsupportedQueryError(
             "A join or subquery without an equality between its two sides",
             f"the side that every task would need may exceed {SMALL_RELATION_BYTES >> 20} MiB",

@@ -1,7 +1,7 @@
 """Traces attributes to the source rows that they come from, and computes them again from those rows' positions."""
 
 from collections.abc import Mapping, Set
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Literal as TypeLiteral
 
 from partita.ir.context import PlanContext
@@ -129,6 +129,8 @@ class _Tracer:
     origin: Origin
     is_self_contained: bool = False
     """The recipes may read only derived attributes."""
+    untraceable_ids: set[int] = field(default_factory=set)
+    """Shared subplans without a lineage. A chain of n tables that are each read twice has 2^n paths."""
 
     def trace_operator(self, operator: Operator, used: Set[Attribute]) -> Lineage | None:
         """used holds the attributes that decide on rows above operator, and so are computed before the fetch."""
@@ -256,8 +258,11 @@ class _Tracer:
         return replace(lineage, derived=derived.keys(), recipes=recipes)
 
     def _trace_shared_scan(self, scan: SharedScan, used: Set[Attribute]) -> Lineage | None:
+        if scan.shared_id in self.untraceable_ids:
+            return None
         origins = dict(zip(scan.outputs, scan.origins, strict=True))
         if not (lineage := self._trace_renamed(self.context.shared[scan.shared_id], origins, used)):
+            self.untraceable_ids.add(scan.shared_id)
             return None
         self.context.shared[scan.shared_id] = lineage.operator
         scan, position = read_shared_attribute(scan, lineage.position, self.context)
