@@ -47,6 +47,16 @@ A session's own connection still has access, because it reads results. It only d
 | One reader | 0.89, 0.67, 0.68, 0.85, 0.99 | 0.72, 0.69, 0.71, 1.04, 1.03 |
 | One variable over a file, in a database of its own | 0.85, 0.88, 1.12, 1.22, 1.46 | 1.17, 1.44, 1.19, 1.65, 1.81 |
 
+The same on 3 cores at a load average of about 60, three alternating runs. In a chain, each path is the value of the previous variable.
+
+| Variables over files | A database for each | One database |
+|---|---|---|
+| 1 | 1.59, 1.77, 1.60 | 1.11, 1.15, 1.11 |
+| 50 | 11.41, 11.43, 11.63 | 3.39, 3.29, 3.24 |
+| 100 | not measured | 5.28, 5.28, 5.73 |
+| A chain of 50 | 11.69, 10.77, 11.41 | 3.61, 3.80, 3.94 |
+| A chain of 100 | not measured | 6.59, 7.00, 7.18 |
+
 ## The checks of `glob()`
 
 Refusing all that a reader refuses would hit `glob('out/*')`, which matches `_manifest.json`, and any script that filters the names. So a
