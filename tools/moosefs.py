@@ -127,6 +127,9 @@ class MooseFs:
         for index in range(chunkserver_count):
             self.start_chunkserver(index)
         wait_until(lambda: len(self._query_master("-SHD")) == chunkserver_count, "the chunkservers to register")
+        if not (mount_count or self.is_durable):  # The caller's own mounts need ACCEPTANCE_NAME too.
+            self.start_mount()
+            self._stop_process("mount0")
         return [self.start_mount(index, timeout_seconds=timeout_seconds) for index in range(mount_count)]
 
     def start_master(self) -> None:
