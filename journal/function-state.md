@@ -35,12 +35,12 @@ The search for uses (`find_settings`) is deleted. `program_changes.py` remains f
 |---|---|---|
 | A process's own state | `sys`, `logging`, pools, IPython's `builtins.runfile` | The closed list in `process_state.py` |
 | What each import creates differently | The order of `list(set)`, a start time, a table by `id()` | Three more processes with other hash seeds show the unstable parts of a variable, and only its other parts count. A value that a setter or a statement can replace, such as a random seed, is still sent. |
-| Initialization on first use | `_is_ready = True`, py3langid's model | Workers call the initializer, if a new process then has an equal variable. A copied flag would skip its native calls. |
+| Initialization on first use | `_is_ready = True`, py3langid's model | Workers call the initializer, if a new process then has an equal variable. A copied flag would skip its native calls. If only getters read the variable, it is left to them and is not part of the identity. |
 | A client that is created on first use | `huggingface_hub`'s, after a download | The worker's own, if it holds a socket or TLS context, and only a function without parameters creates it |
-| A cache that cannot be pickled | `numpy.finfo._finfo_cache`, lxml's paths | Omitted if only getters fill it and the program does not name it. A function that is refused with variables named `*cache` is tried without them. |
+| A cache | `numpy.finfo._finfo_cache`, `ipaddress._netmask_cache` | Omitted if the program does not name it, only getters fill it, and it is named `*cache` or cannot be pickled. A function that is refused with other variables named `*cache` is tried without them. |
 
-The last row is a guess, and applies only where the alternative is a refusal. Without it, a notebook that trains and a trial call of
-lxml were refused. Caches that can be pickled are sent, and end reuse when they change.
+The last row is a guess. Without it, a notebook that trains was refused, and a nightly program that parses another network mask each
+night lost its reuse (found by a tester, a model). Other caches are sent, and end reuse when they change.
 
 ## Wrong guesses
 
@@ -50,6 +50,7 @@ lxml were refused. Caches that can be pickled are sent, and end reuse when they 
 - The planner raises the recursion limit, so the second job of a session had another identity than the first.
 - Describing `matplotlib.rcParams` through its own `__getitem__` chose a backend, and changed the digest of another variable.
 - Importing lazy modules in a fork would miss the program's updates, and could hang. They are imported after the function is loaded.
+- Any function with parameters that assigns an unstable variable counted as its setter, so fsspec's process id ended each reuse.
 - Sending a lazily loaded model by value took 28 s for langdetect; calling its initializer takes 2.9 s.
 
 ## Cost
@@ -76,8 +77,10 @@ lxml, Beautiful Soup and pydantic gave their own results. PyTorch was not tried.
 
 ## What remains
 
-- **A package that is imported on demand without being required**, such as a plugin, is not compared. Comparing all loaded packages
+- **A package that is imported on demand without being required**, such as a plugin, is compared only if a statement assigns
+  one of its variables, and the source of a compared package names it. Comparing all loaded packages
   would make each function depend on the notebook's plots, and require Matplotlib on workers (`test_undeclared_packages.py`).
+- **Credentials that the program gives a compared package are stored with the job**, like any other variable. No rule tells a key from a setting.
 - **Hidden native state** has had five attempts, and gets no further rule (`test_unreadable_state.py`). Only the sampled calls refused
   its two recorded programs, and a program whose native change only one late row reads still committed a wrong row with them. With the
   native rules disabled, five refusal tests gave wrong results, so those rules stay.

@@ -36,6 +36,14 @@ def test_identity_covers_the_files_of_a_lazy_import(tmp_path):
     assert identities[0] == identities[1] != identities[2]
 
 
+def test_identity_covers_the_variables_of_a_lazy_import(tmp_path):
+    source, identities = "import glob, time\nSTARTED_AT, WORDS = time.time(), sorted(glob.glob('*.txt'))", []
+    for name in ("first.txt", "first.txt", "second.txt"):
+        write_files(tmp_path, {"words.py": source, name: ""})
+        identities.append(compute_identity(tmp_path, LAZY_FUNCTION))
+    assert identities[0] == identities[1] != identities[2]
+
+
 def test_each_submission_reads_the_files_of_a_lazy_import(tmp_path):
     definitions = f"{LAZY_FUNCTION}\nfrom partita.udf.capture import capture_code\ncapture_code(get)\n"
     definitions += "with open('words.txt', 'w') as file: file.write('eggs')"

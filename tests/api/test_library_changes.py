@@ -45,12 +45,28 @@ def get_options(): return {"limit": 1}
 def set_option(limit): get_options()["limit"] = limit
 @functools.cache
 def load_words(language): return ["a"]
-_client = None
+_client = _table = None
+_pid = os.getpid()
+def reset_after_fork(reason):
+    global _pid
+    _pid = reason
+def get_table():
+    global _table
+    if _table is None: _table = {"a": 1}
+    return _table
 def get_client():
     global _client
     if _client is None: _client = {"context": ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), "requests": []}
     return _client
 def download(name): get_client()["requests"].append(name)
+_threads = [None]
+def start_thread(): _threads[0] = concurrent.futures.ThreadPoolExecutor(1)
+def format_text():
+    return Formatter().format()
+class Formatter:
+    def format(self):
+        import padding
+        return padding.WIDTH
 def get_umask():
     global _is_ready
     if not _is_ready:
@@ -58,7 +74,7 @@ def get_umask():
         _is_ready = True
     return os.umask(0o123)
 """
-FILES = {"site-packages/package.py": PACKAGE}
+FILES = {"site-packages/package.py": PACKAGE, "site-packages/padding.py": "WIDTH = 1"}
 CONSTRUCTOR = """
 class Getter:
     def __init__(self): package.set_limit(5)
@@ -84,13 +100,15 @@ getter = Getter()
         ("package.get_umask()", "package.get_umask()", 0o123),
         ("package.find_model(b'a')", "package.find_model(b'a').hexdigest()[:4]", "0cc1"),
         ("package.start_pool(1)", "package.get('LIMIT')", 1),
+        ("package.start_thread()", "package.get('LIMIT')", 1),
+        ("import padding; padding.WIDTH = 5", "package.format_text()", 5),
         ("package.download('model')", "package.get_client()['requests']", []),
         ("package.set_option(5)", "package.get('get_options')()", {"limit": 5}),
     ],
     ids=[
         *("constructor", "local_import", "class_method", "deleted", "added", "replaced_alias", "random_default"),
         *("clock_default", "beside_clock", "unordered", "beside_resource", "initializer", "native_memo", "resource"),
-        *("connection", "cached_result"),
+        *("listed_resource", "optional_dependency", "connection", "cached_result"),
     ],
 )
 def test_change_of_a_package_is_sent(tmp_path, statements, expression, expected):
@@ -105,6 +123,12 @@ def test_change_of_a_package_is_sent(tmp_path, statements, expression, expected)
         ("import html; html.entities.html5['br;'] = ' '", "html.unescape('a&br;b')", "a b"),
         ("import string; string.punctuation += 'a'", "'ab'.strip(string.punctuation)", "b"),
         ("import encodings; encodings.aliases.aliases['x_a'] = 'ascii'", "b'a'.decode('x-a')", "a"),
+        ("import csv; csv.register_dialect('a', delimiter=' ')", "next(csv.reader(['b c'], 'a'))", ["b", "c"]),
+        (
+            "import copy, copyreg, uuid; copyreg.pickle(uuid.UUID, lambda value: (int, ()))",
+            "copy.copy(uuid.uuid4())",
+            0,
+        ),
         ("import builtins; builtins.LIMIT = 5", "LIMIT", 5),
         ("import json; f = json.dumps; json.dumps = lambda value: f([value])", "__import__('json').dumps(1)", "[1]"),
         (
@@ -168,6 +192,11 @@ def test_large_cycle_of_instances_with_their_own_pickles_is_refused(tmp_path):
         evaluate_on_worker(tmp_path, {"site-packages/graph.py": source}, statements, "lambda: len(NODES)")
 
 
+def test_cache_that_a_local_module_fills_at_import_is_left_to_the_worker(tmp_path):
+    files = {"rules.py": "import numpy\nBITS = numpy.finfo(numpy.float32).bits"}
+    assert evaluate_on_worker(tmp_path, files, "import rules", "lambda: rules.BITS") == "32"
+
+
 def compute_identity(directory, statements, **environment):
     write_files(directory, FILES | {"rules.py": "import os, package\npackage.set_limit(os.environ.get('LIMIT', 1))"})
     program = f"import sys; sys.path.append('site-packages')\nimport package, rules\npackage.SEED = 0\n{statements}\n"
@@ -177,7 +206,10 @@ def compute_identity(directory, statements, **environment):
 
 def test_identity_covers_the_changes_but_not_what_each_import_creates_differently(tmp_path):
     identity = compute_identity(tmp_path, "")
-    assert compute_identity(tmp_path, "import numpy, sqlite3") == identity
+    assert (
+        compute_identity(tmp_path, "import ipaddress, numpy; ipaddress.ip_network('10.0.0.0/9'); package.get_table()")
+        == identity
+    )
     assert compute_identity(tmp_path, "package.get('OPTIONS')['limit'] = 5") != identity
     assert compute_identity(tmp_path, "", LIMIT="5") != identity
 

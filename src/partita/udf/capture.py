@@ -79,6 +79,8 @@ class _FreshImport:
     package_names: set[str]
     lazy_files: dict[str, OpenedFiles] = dataclasses.field(default_factory=dict)
     """By the name of a module that the program has not imported. Complete once the function has been verified."""
+    lazy_digests: dict[VariableKey, str] = dataclasses.field(default_factory=dict)
+    """Of the variables of those modules that the function may read."""
 
     def is_current(self) -> bool:
         """Whether a new import would open the same files. No variable of the program holds their content."""
@@ -272,6 +274,9 @@ def _build_code(
         if lazy_names := dependencies.list_lazy_modules():
             step = fresh_process.import_lazy_modules
             fresh.lazy_files.update(_call_step(process, "importing its modules", step, tree, lazy_names))
+            arguments = tree.modules.keys() - set(tree.loaded_names), dependencies.list_function_names()
+            digests = _call_step(process, "reading its modules", fresh_process.describe_lazy_variables, *arguments)
+            fresh.lazy_digests.update(digests)
     tree = dataclasses.replace(
         tree,
         data_files=data_files
@@ -290,7 +295,7 @@ def _build_code(
     external_names = {name for name in dependencies.external_names if name.partition(".")[0] not in tree.modules}
     versions = find_package_versions(external_names)
     context = sources, sorted(files), tree.environment, tree.initializers, deleted_keys, sorted(references, key=str)
-    digest = _hash_state(dependencies, hashed_keys, repr((context, hash_builds(versions))))
+    digest = _hash_state(dependencies, hashed_keys, repr((context, fresh.lazy_digests, hash_builds(versions))))
     sent_keys = sorted(hashed_keys & dependencies.descriptions.keys() & {*updates, *bundle.configured_keys})
     return CapturedCode(
         code,

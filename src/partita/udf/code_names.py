@@ -16,6 +16,10 @@ from typing import Literal
 Access = Literal["read", "assign", "modify", "register", "import"]
 """A store into an item and a call whose result is discarded modify. An argument of create_function is registered."""
 
+REFLECTION_NAMES = {
+    *("globals", "vars", "getattr", "eval", "exec", "getmembers", "__dict__", "__globals__", "f_globals"),
+    *("__subclasses__", "__import__", "import_module", "modules"),
+}
 _REGISTRATION_NAMES = ("create_function", "map_batches")
 _STORE_OPERATIONS = ("STORE_ATTR", "STORE_SUBSCR", "DELETE_ATTR", "DELETE_SUBSCR")
 

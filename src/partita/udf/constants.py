@@ -7,6 +7,8 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any
 
+from partita.udf.modules import is_library_module
+from partita.udf.omitted_attributes import can_copy
 from partita.udf.state_digest import StateHasher, is_environment_copy
 from partita.udf.variables import VariableKey, extract_content, replace_content
 
@@ -21,7 +23,8 @@ def pickle_constants(hasher: StateHasher, keys: Iterable[VariableKey]) -> dict[V
         if not (callable(value := hasher.variables[key]) or isinstance(value, types.ModuleType)):
             with suppress(Exception):  # An object's __reduce__ may raise anything.
                 _ConstantPickler(file := _BoundedFile(), object_keys, hasher.is_owner(key)).dump(value)
-                constants[key] = file.getvalue()
+                if not is_library_module(key.module_name) or can_copy(value):  # A package's pickle may not load.
+                    constants[key] = file.getvalue()
     return constants
 
 

@@ -15,10 +15,11 @@ from typing import Any
 import xxhash
 
 from partita.udf import process_settings
-from partita.udf.code_names import CodeNames, collect_code_names
+from partita.udf.code_names import REFLECTION_NAMES, CodeNames, collect_code_names, walk_code
 from partita.udf.library_changes import LibraryChanges
 from partita.udf.library_variables import (
     find_holders,
+    find_optional_packages,
     list_named_values,
     list_named_variables,
     list_package_callees,
@@ -39,10 +40,6 @@ from partita.udf.variables import VariableKey, list_variables, map_installed_var
 
 _MODULE_NAME_PATTERN = re.compile(r"\w+(\.\w+)*")
 _ARGUMENT_NAMES = {"argv", "parse_args", "parse_known_args"}
-_REFLECTION_NAMES = {
-    *("globals", "vars", "getattr", "eval", "exec", "getmembers", "__dict__", "__globals__", "f_globals"),
-    *("__subclasses__", "__import__", "import_module", "modules"),
-}
 
 
 class Dependencies:
@@ -111,12 +108,20 @@ class Dependencies:
             found |= new_names
         return sorted(name for name in found if not name.endswith(".__main__"))
 
+    def list_function_names(self) -> set[str]:
+        """Returns the names in the functions that a call may run, including those of the modules imported on demand."""
+        sources = (source for name, source in self.modules.items() if name not in self._loaded_names)
+        roots = [*map(_compile_source, sources), *(item.__code__ for item in self.used_functions)]
+        codes = (code for root in roots for code in walk_code(root) if code.co_name != "<module>")
+        return {name for code in codes for name in code.co_names}
+
     def list_packages(self) -> set[str]:
         """Returns the installed packages that the function may use, including those that its callees import."""
         functions = [*self.used_functions, *(item for item in self.named_values if type(item) is FunctionType)]
         callees = list_package_callees(functions)
         names = {name for item in callees for name in collect_code_names(item.__code__).imported_names}
-        return list_used_packages(self.external_names) | {name.partition(".")[0] for name in names}
+        package_names = list_used_packages(self.external_names) | {name.partition(".")[0] for name in names}
+        return package_names | find_optional_packages(self.uses.other_uses, package_names)
 
     def list_used_descriptions(self) -> list[Description]:
         return [self.function, *(self.descriptions[key] for key in sorted(self.used_keys))]
@@ -187,7 +192,7 @@ class Dependencies:
                 or key in self.changes.changed_keys
                 or key in self.changes.configured_keys
                 or name in used_names
-                or used_names & _REFLECTION_NAMES
+                or used_names & REFLECTION_NAMES
                 or (key.module_name, owner_name) in class_names
             }
             pending = [self.descriptions[key] for key in sorted(new_keys)]

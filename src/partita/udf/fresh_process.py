@@ -13,6 +13,7 @@ from types import FrameType
 from typing import Any
 
 from partita.udf.caches import Call, hash_results, list_wrappers
+from partita.udf.code_names import REFLECTION_NAMES
 from partita.udf.modules import get_module_kind, is_installed_path, list_loaded_modules, list_loaded_packages
 from partita.udf.native_files import ImportInputs, hash_file, list_open_files, record_inputs
 from partita.udf.native_settings import read_native_paths
@@ -66,6 +67,17 @@ def import_lazy_modules(tree: SourceTree, names: Iterable[str]) -> dict[str, Ope
             importlib.import_module(name)
         result = dict.fromkeys({name} | (sys.modules.keys() - earlier_names) & tree.modules.keys(), files) | result
     return result
+
+
+def describe_lazy_variables(module_names: Iterable[str], used_names: set[str]) -> dict[VariableKey, str]:
+    """Returns the digests of the variables in used_names and of those that they hold, for the loaded modules."""
+    hasher = StateHasher(list_variables(name for name in module_names if name in sys.modules))
+    reads_all, digests = bool(used_names & REFLECTION_NAMES), {}
+    keys = [key for key in hasher.variables if reads_all or used_names.intersection(key.qualified_name.split("."))]
+    for key in (key for key in keys if key not in digests):
+        digests[key] = (description := hasher.describe_variable(key)).digest
+        keys += sorted(description.keys)
+    return digests
 
 
 @contextmanager

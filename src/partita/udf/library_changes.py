@@ -4,6 +4,7 @@ import dis
 import functools
 import inspect
 import itertools
+import os
 import re
 import sys
 from collections.abc import Collection, Iterable, Iterator, Sequence
@@ -92,14 +93,20 @@ def find_changes(
 ) -> LibraryChanges:
     """uses are those of the program's code that workers do not repeat. objects are those that the function reaches.
 
-    Without sends_caches, omits the variables that are named as caches.
+    Without sends_caches, omits the variables that are named as caches even if they have a setter.
     """
     fresh = baseline.pristine.modules | baseline.configured.modules
     configured_keys = _list_differences(baseline.configured.modules, baseline.pristine.modules)
     configured_keys = {key for key in configured_keys if not _is_result(key)}
     values = list_variables((), changed_keys := _list_differences(program.modules, fresh))
     changed_keys -= {key for key, value in values.items() if is_host_object(value) or _is_import_cache(key, fresh)}
-    changed_keys -= {key for key in values if not sends_caches and is_cache_name(key) and not _is_named(key, uses)}
+    changed_keys -= {key for key, value in values.items() if type(value) is int and value == os.getpid()}
+    changed_keys -= {key for key in changed_keys if _is_cache(key, uses, is_strict=sends_caches)}
+    configured_keys -= {
+        key
+        for key, value in list_variables((), configured_keys).items()
+        if _is_cache(key, uses, is_strict=True) or _is_native_memo(key, value, False, uses)
+    }
     initializers = _map_initializers({key: values[key] for key in changed_keys & values.keys()}, fresh)
     # Each process opens its own connections. No argument has configured these.
     changed_keys -= {key for key in initializers if _holds_connection(values[key])}
@@ -109,7 +116,12 @@ def find_changes(
         initialized = _hash_initialized_modules(baseline.root_names, _sort_keys(initializers.values()), module_names)
         equal_keys = {key for key in changed_keys if _get_digest(initialized, key) == _get_digest(program.modules, key)}
         if initializers.keys() <= equal_keys:
-            changed_keys -= (equal_keys & values.keys()) - configured_keys
+            needed = {key: item for key, item in initializers.items() if not _is_read_on_demand(key, item)}
+            # Without a call, workers would lack its other effects.
+            changed_keys -= (
+                equal_keys & values.keys() if needed == initializers else {*initializers}
+            ) - configured_keys
+            initializers = needed
             break
         initializers = {key: item for key, item in initializers.items() if key in equal_keys}
     results = _inspect_in_controls(baseline.root_names, changed_keys | configured_keys)
@@ -129,7 +141,7 @@ def find_changes(
         if _is_native_memo(key, value, fresh_digest == hash_value({}), uses):
             changed_keys.remove(key)
         elif attribute_keys := _list_attributes_beside_resources(key, value):
-            changed_keys = changed_keys - {key} | attribute_keys
+            changed_keys = changed_keys - {key} | {item for item in attribute_keys if not is_cache_name(item)}
     changed_keys |= _list_called_loaders(program, uses)
     registrations = _list_registrations(baseline, program, set(map(id, objects)))
     return LibraryChanges(
@@ -165,6 +177,14 @@ def _sort_keys(keys: Iterable[VariableKey]) -> tuple[VariableKey, ...]:
 
 def is_cache_name(key: VariableKey) -> bool:
     return bool(_CACHE_PATTERN.search(key.qualified_name))
+
+
+def _is_cache(key: VariableKey, uses: Iterable[Use], *, is_strict: bool) -> bool:
+    """Whether a container is named as a cache and the program does not name it. With is_strict, it has no setter."""
+    if not is_cache_name(key) or not has_identity(list_variables((), [key]).get(key)) or _is_named(key, uses):
+        return False
+    codes = [item.__code__ for item in _list_writers(key)] if is_strict else []
+    return all(has_result(code) or not _stores_parameter(code, key) for code in codes)
 
 
 def _get_digest(digests: dict[str, Any], key: VariableKey) -> int | None:
@@ -236,7 +256,7 @@ def _is_import_noise(key: VariableKey, leaves: Leaves, controls: Sequence[Leaves
     has_unstable_order = min(unstable_paths, default=0) < 0  # The controls may agree on the order of a small set.
     if any(path >= 0 or not has_unstable_order for path in paths):
         return False
-    has_setter = any(_has_parameters(item.__code__) for item in _list_writers(key))
+    has_setter = any(_stores_parameter(item.__code__, key) for item in _list_writers(key))
     return not (_has_unstable_value(controls) and (has_setter or _is_named(key, uses)))
 
 
@@ -270,8 +290,16 @@ def _list_functions(key: VariableKey) -> Iterator[FunctionType]:
             yield value
 
 
-def _has_parameters(code: CodeType) -> bool:
-    return bool(set(list_parameters(code)) - {"self", "cls"})
+def _stores_parameter(code: CodeType, key: VariableKey) -> bool:
+    """Whether a line of code names both the variable and a local variable, which may hold an argument."""
+    local_lines, variable_lines = set(), set()
+    for item in dis.get_instructions(code):
+        line = item.positions and item.positions.lineno
+        if item.argval == key.qualified_name.rpartition(".")[2]:
+            variable_lines.add(line)
+        elif "LOAD_FAST" in item.opname and item.argval not in ("self", "cls"):
+            local_lines.add(line)
+    return bool(local_lines & variable_lines and set(list_parameters(code)) - {"self", "cls"})
 
 
 def _map_initializers(
@@ -290,6 +318,17 @@ def _map_initializers(
             if len(names) == 1 and names[0] and (len(writers) == 1 or (value is not True and can_copy(value))):
                 initializers[key] = VariableKey(*names[0])
     return initializers
+
+
+def _is_read_on_demand(key: VariableKey, initializer: VariableKey) -> bool:
+    """Whether only the variable's writers read it, so that no call can tell when initializer has returned it first."""
+    readers = {item for item in _list_functions(key) if _reads_variable(item.__code__, key)}
+    is_flag = type(key.get_value()) is bool
+    return (
+        not is_flag
+        and has_result(inspect.unwrap(initializer.get_value()).__code__)
+        and readers <= {*_list_writers(key)}
+    )
 
 
 def _is_initializer(code: CodeType, key: VariableKey) -> bool:

@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import PurePath
-from typing import Any
+from typing import Any, cast
 
 import xxhash
 
@@ -256,7 +256,9 @@ def hash_value(value: Any, process_ids: Collection[int] = (), tables: _Tables | 
     for item in pending:
         parts = [] if id(item) in process_ids else _hash_table(item, tables) or _list_parts(item)
         for index, part in enumerate(parts) if not LITERAL_TYPES.issuperset(map(type, parts)) else ():
-            if type(part) not in LITERAL_TYPES:
+            if is_resource_class(part_class := cast(Any, type(part))):
+                parts[index] = None
+            elif part_class not in LITERAL_TYPES:
                 # The compiler and the import system decide which equal tuples are shared.
                 if type(part) is tuple or id(part) not in indexes:
                     indexes[id(part)] = len(pending)

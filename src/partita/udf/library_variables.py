@@ -2,15 +2,18 @@
 
 import functools
 import gc
+import re
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
 from partita.udf.code_names import CodeNames, collect_code_names, list_paths
-from partita.udf.modules import get_importable_name, is_library_module, list_loaded_modules
+from partita.udf.modules import get_importable_name, get_variables, is_library_module, list_loaded_modules
 from partita.udf.packages import find_package_versions, list_provided_modules
-from partita.udf.program_changes import resolve_path
+from partita.udf.program_changes import Use, resolve_path
 from partita.udf.variables import (
     LITERAL_TYPES,
     VariableKey,
@@ -83,6 +86,29 @@ def list_used_packages(module_names: Iterable[str]) -> set[str]:
     """Returns the packages of these modules, and their requirements."""
     names = {name.partition(".")[0] for name in module_names} - {"partita"}
     return names | list_provided_modules(find_package_versions(names))
+
+
+def find_optional_packages(uses: Iterable[Use], package_names: Collection[str]) -> set[str]:
+    """Returns the other packages in which the program assigns a variable, if the source of package_names names them."""
+    roots = (use.values[0] for use in uses if use.access == "assign" and len(use.path) > 1)
+    names = {item.__name__.partition(".")[0] for item in roots if type(item) is ModuleType}
+    if not (names := {name for name in names if is_library_module(name)} - {*package_names, "partita"}):
+        return set()
+    modules = list_loaded_modules("installed").items()
+    paths = {
+        get_variables(module).get("__file__")
+        for name, module in modules
+        if name.partition(".")[0] in package_names and is_library_module(name)
+    }
+    return {name for name in names if any(_names_module(path, name) for path in paths if str(path).endswith(".py"))}
+
+
+@functools.cache
+def _names_module(path: str, name: str) -> bool:
+    pattern = rf"""(import |from |["']){re.escape(name)}\b"""
+    with suppress(OSError):  # A module in an archive has no such file.
+        return name in (text := Path(path).read_text(errors="replace")) and bool(re.search(pattern, text))
+    return False
 
 
 def find_holders(objects: Iterable[object], module_names: Collection[str]) -> set[VariableKey]:

@@ -1,5 +1,6 @@
 """Exposes settings that native code keeps as variables, so that they are compared and sent like a package's own."""
 
+import copyreg
 import csv
 import decimal
 import functools
@@ -9,9 +10,11 @@ import sys
 import threading
 import warnings
 from collections.abc import Callable
+from types import FunctionType
 from typing import Any
 
 from partita.model.recursion_limit import get_program_recursion_limit
+from partita.udf.modules import get_module_kind
 
 _DECIMAL_FIELDS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
@@ -82,6 +85,17 @@ def _set_default_context(fields: dict[str, Any]) -> None:
         setattr(decimal.DefaultContext, name, value)
 
 
+def _get_reducers() -> dict[type, Any]:
+    """Omits those of installed modules, which register them at import."""
+    items = copyreg.dispatch_table.items()
+    return {cls: item for cls, item in items if _is_program_function(item)}
+
+
+def _is_program_function(value: object) -> bool:
+    return type(value) is FunctionType and get_module_kind(str(value.__globals__.get("__name__"))) != "installed"
+
+
+PICKLE_REDUCERS = Setting(_get_reducers, copyreg.dispatch_table.update)
 CSV_DIALECTS = Setting(_get_dialects, _set_dialects)
 LOCALE = Setting(_set_locale, _set_locale)
 INTEGER_DIGIT_LIMIT = Setting(sys.get_int_max_str_digits, sys.set_int_max_str_digits)
@@ -94,7 +108,7 @@ NUMPY_ERROR_MODES = Setting(lambda: _import_numpy().geterr(), lambda modes: _imp
 
 PACKAGES = {
     **dict.fromkeys(("LOCALE", "INTEGER_DIGIT_LIMIT", "RECURSION_LIMIT", "WARNING_FILTERS", "DEFAULT_DECIMAL_CONTEXT")),
-    **dict.fromkeys(("CSV_DIALECTS", "CSV_FIELD_LIMIT", "THREAD_STACK_SIZE")),
+    **dict.fromkeys(("CSV_DIALECTS", "CSV_FIELD_LIMIT", "THREAD_STACK_SIZE", "PICKLE_REDUCERS")),
     "NUMPY_ERROR_MODES": "numpy",
 }
 """By variable name, the package that a function must use to depend on it. None for the standard library."""

@@ -28,7 +28,7 @@ _HOST_MODULES = (
 _PROCESS_MODULES = (
     *_RESOURCE_MODULES,
     *_HOST_MODULES,
-    *("faulthandler", "filelock", "zoneinfo._zoneinfo"),
+    *("faulthandler", "filelock", "rich", "zoneinfo._zoneinfo"),
     *("sys", "site", "signal", "threading", "_thread", "atexit", "weakref", "typing", "partita", "cloudpickle"),
     *("importlib", "_frozen_importlib", "_frozen_importlib_external", "zipimport", "pkgutil", "runpy", "ctypes"),
     *("warnings", "_warnings", "_py_warnings", "traceback", "linecache", "inspect", "pdb", "bdb", "getpass", "pydoc"),
@@ -45,6 +45,7 @@ _PROCESS_DATA_MODULES = {
 _PROCESS_NAMES = {
     "builtins": {"_", "input", "exit", "quit", "help", "copyright", "credits", "license", "display", "get_ipython"},
     "encodings": {"_cache"},
+    "_csv": {"_dialects"},  # process_settings.py sends them.
     **{name: {"DefaultContext"} for name in ("decimal", "_decimal")},  # process_settings.py sends it.
     "urllib.request": {"_opener", "_url_tempfiles"},
     # IPython registers converters. native_settings.py refuses those of the program.
