@@ -48,6 +48,7 @@ def test_random_queries_match_duckdb(tmp_path: Path, generator_name: str) -> Non
         pytest.param("nesting", 58600010, id="a deferred error in a TRY"),
         pytest.param("parquet", 79102189, id="selected pages in DuckDB with filename"),
         pytest.param("outputs", 920045, id="a summary below the projection of a fetch"),
+        pytest.param("scripts", 200296, id="a selected value that another aggregate reads in a divided step"),
     ],
 )
 def test_seed_that_found_a_fault_matches_duckdb(tmp_path: Path, generator_name: str, seed: int) -> None:

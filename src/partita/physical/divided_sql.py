@@ -246,12 +246,15 @@ def _describe_step(
     rewritten, references = rewriter.rewrite_operator(), rewriter.references | carried
     definitions = {attribute: value for value, attribute in attributes.items() if attribute not in carried}
     children = [Project(child, (*child.attributes, *definitions), definitions) for child in operator.children]
+    calls = operator.calls if isinstance(operator, Window | Aggregate) else {}
+    # A result may have the id of the input that it selects, whose values another call may still read.
+    input_references = (rewriter.references - calls.keys()) | carried
     stored = {
         child: StoredRelation(
             f"{relation}_input_{index}",
             build_select(child, inputs.get).format_query([(a, a.sql) for a in child.attributes]),
             _describe_columns({a: a.type for a in child.attributes}, context),
-            tuple(a.sql for a in child.attributes if a in references),
+            tuple(a.sql for a in child.attributes if a in input_references),
         )
         for index, child in enumerate(children)
     }
@@ -259,7 +262,6 @@ def _describe_step(
     select = build_select(rewritten.replace_children(children), stored_selects.get)
     if isinstance(operator, _Sort):
         select = replace(select, clauses=select.clauses.removesuffix(" LIMIT 0"))
-    calls = operator.calls if isinstance(operator, Window | Aggregate) else {}
     functions = {a: call.function if isinstance(call, WindowCall) else call for a, call in calls.items()}
     list_types = dict.fromkeys(rewriter.concatenations, ListType(VARCHAR)) | rewriter.histograms
     list_results = {a for a in references & functions.keys() if a in list_types or _returns_list(functions[a])}
