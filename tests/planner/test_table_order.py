@@ -130,3 +130,10 @@ def test_sort_keys_do_not_make_a_small_table_too_large_for_one_task():
     table = "CREATE TABLE t AS FROM 'ids.parquet' a JOIN 'ids.parquet' b USING (id)"
     run_script(f"{table}; COPY (SELECT list(id ORDER BY id) FROM t) TO 'output' (FORMAT parquet)")
     assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(list(range(6000)),)]
+
+
+def test_row_bound_of_a_chain_of_self_joins_does_not_overflow():
+    rows = "SELECT a.id, b.host FROM t a JOIN t b ON a.host = b.id"
+    tables = "CREATE TABLE t AS FROM pages;" + f"CREATE OR REPLACE TABLE t AS {rows};" * 9
+    run_script(f"{SETUP} {tables} COPY (SELECT id FROM t ORDER BY id) TO 'output' (FORMAT parquet)")
+    assert duckdb.sql("FROM 'output/*.parquet'").fetchall() == [(index,) for index in range(120)]

@@ -48,6 +48,8 @@ _MIN_FILTER_SELECTIVITY = 0.01
 _MAX_SEMI_JOIN_SELECTIVITY = 0.9
 _CHANGED_SHARE = 0.05
 _UNKNOWN_ROW_COUNT = 1e15
+_MAX_ROW_COUNT = 1e100
+"""Each self-join squares a bound, which would soon exceed the range of a float."""
 _RANKS = ("row_number", "rank", "dense_rank")
 _VALUE_COUNTS: dict[DataType, int] = {BOOLEAN: 2, TINYINT: 2**8, UTINYINT: 2**8, SMALLINT: 2**16, USMALLINT: 2**16}
 _YEAR_COUNT = 10_000
@@ -65,7 +67,7 @@ def _visit_inputs_once(
     def count_root_rows(root: Operator, context: PlanContext) -> float:
         @cache
         def count_input_rows(operator: Operator) -> float:
-            return count_rows(operator, context, count_input_rows)
+            return min(count_rows(operator, context, count_input_rows), _MAX_ROW_COUNT)
 
         return count_input_rows(root)
 
@@ -83,7 +85,7 @@ def estimate_bytes(operator: Operator, context: PlanContext) -> float:
 
 def estimate_row_count(operator: Operator, context: PlanContext) -> float:
     if operator not in context.row_count_cache:
-        context.row_count_cache[operator] = max(1.0, _compute_row_count(operator, context))
+        context.row_count_cache[operator] = min(max(1.0, _compute_row_count(operator, context)), _MAX_ROW_COUNT)
     return context.row_count_cache[operator]
 
 
