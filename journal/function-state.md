@@ -70,7 +70,8 @@ parallel, and their hashes: 0.05 s for the standard library in each action, and 
 The files keep their identity: five processes with random hash seeds gave one digest for each file. A notebook that plots and trains with
 scikit-learn spends 11 to 15 s in `create_function` instead of 3 s, and about 3 s more in each action (single runs). Its identity was
 equal in two runs. The extra processes start only if something differs, so `process_state.py` also lists the unstable variables of
-NumPy, SciPy and pandas.
+NumPy, SciPy and pandas. With any other difference, they and a second import about double the time: a tester (a model) measured 17.2 s
+against 7.9 s for a module that fits a logistic regression at import, before its variables were listed.
 
 Programs with trial calls of scikit-learn, LightGBM, pandas, Polars, Matplotlib, spaCy, NLTK, tldextract, jieba, langdetect, py3langid,
 lxml, Beautiful Soup and pydantic gave their own results. PyTorch was not tried.

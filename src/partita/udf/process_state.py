@@ -68,6 +68,11 @@ _PROCESS_NAMES = {
     "pyarrow._dataset_parquet": {
         *("parquet_encryption_enabled", "set_decryption_config", "set_decryption_properties", "set_encryption_config")
     },
+    # Tables for documentation and validation, which imports and calls annotate.
+    "scipy._lib._array_api": {"xp_capabilities_table"},
+    "scipy.ndimage._support_alternative_backends": {"capabilities", "capabilities_dict", "default_capabilities"},
+    "scipy.special._support_alternative_backends": {"_needs_betainc", "_special_funcs"},
+    "sklearn.linear_model._logistic": {"LogisticRegression._parameter_constraints"},
     # Caches whose content depends on the process.
     "scipy.sparse._sputils": {"_upcast_memo"},
     "sklearn.utils._openmp_helpers": {"_CPU_COUNTS"},
