@@ -269,3 +269,11 @@ def test_filter_with_a_list_aggregate_of_a_hive_key_does_not_stop_the_cast_in_th
     query = "SELECT x::VARCHAR AS x FROM ROWS WHERE list_sum([p]) = 1 UNION ALL SELECT x::VARCHAR FROM ROWS"
     run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)".replace("ROWS", f"'{tmp_path}/*/input.csv'"))
     assert read_output(tmp_path / "output")[1] == [("2.50",)] * 2
+
+
+def test_cast_of_an_aggregate_is_accepted_under_a_condition_on_a_variable(tmp_path):
+    (tmp_path / "input.csv").write_text("k,x\n1,2.50\n")
+    setup = "CREATE TABLE limits AS SELECT 0 AS k; SET VARIABLE k = (FROM limits);"
+    query = f"SELECT avg(x)::VARCHAR FROM '{tmp_path}/input.csv' WHERE getvariable('k') IS NULL OR k > getvariable('k')"
+    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert read_output(tmp_path / "output")[1] == [("2.5",)]

@@ -85,8 +85,10 @@ def _may_become_cast_list(node: Json, csv_sources: Mapping[str, Source]) -> bool
     """Whether node is a projection over a CSV scan with an item that is, or may simplify to, a cast of a column."""
     if node["type"] != "LOGICAL_PROJECTION":
         return False
-    scans = (item for item in walk_plan(node) if item["type"] == "LOGICAL_GET")
-    reads_csv = any((scan.get("function_data") or {}).get("table") in csv_sources for scan in scans)
+    scan = node
+    while scan["children"] and scan["type"] != "LOGICAL_AGGREGATE_AND_GROUP_BY":  # No value can remove an aggregate.
+        scan = scan["children"][0]
+    reads_csv = (scan.get("function_data") or {}).get("table") in csv_sources
     return reads_csv and any(
         _is_column_cast(item) or (has_variable_condition(item) and _contains_column_cast(item))
         for item in node["expressions"]
