@@ -24,7 +24,7 @@ and special cases that the docs omit. Each bug has one file, with its status, in
 | Testing | [simulator](simulator.md), [history-check](history-check.md), [earlier-history-checks](earlier-history-checks.md), [fuzzing](fuzzing.md), [catalog-fuzzing](catalog-fuzzing.md), [planted-faults](planted-faults.md), [restored-checks](restored-checks.md) |
 | Audits | [code-audit](code-audit.md), [executor-size](executor-size.md), [planner-audit](planner-audit.md), [suspected-sql-bugs](suspected-sql-bugs.md), [input-and-write-audit](input-and-write-audit.md), [review-caches](review-caches.md), [stale-rows](stale-rows.md) |
 | Speed | [main-job-speed](main-job-speed.md), [idle-cores](idle-cores.md), [one-machine-breakdown](one-machine-breakdown.md), [huge-pages](huge-pages.md), [full-run-speed](full-run-speed.md), [other-jobs](other-jobs.md), [task-overhead](task-overhead.md), [storage-latency](storage-latency.md), [metadata-operations](metadata-operations.md), [machine-scaling](machine-scaling.md), [time-breakdown](time-breakdown.md), [refresh-speed](refresh-speed.md), [refresh-at-scale](refresh-at-scale.md) |
-| Figures of releases | [cost-of-fixes](cost-of-fixes.md), [cost-of-deleting-guesses](cost-of-deleting-guesses.md), [final-figures](final-figures.md), [unrepeated-measurements](unrepeated-measurements.md), [release-comparison](release-comparison.md), [earlier-measurements](earlier-measurements.md) |
+| Figures of releases | [cost-of-removing-causes](cost-of-removing-causes.md), [cost-of-fixes](cost-of-fixes.md), [cost-of-deleting-guesses](cost-of-deleting-guesses.md), [final-figures](final-figures.md), [unrepeated-measurements](unrepeated-measurements.md), [release-comparison](release-comparison.md), [earlier-measurements](earlier-measurements.md) |
 
 These decisions replaced earlier mechanisms, so read them before the older entries of their subject.
 
@@ -39,3 +39,10 @@ These decisions replaced earlier mechanisms, so read them before the older entri
 | [A script's tables are subplans of one plan](script-tables.md) | One job for each step, chained on the client |
 | [Text outputs are sequences of frames](text-outputs.md) | An export on the client, on one machine |
 | [A recursion appends task sets to its job](recursion.md) | A loop on the client, with two jobs for each round |
+| [A script reaches only listed files](one-way-to-read.md) | DuckDB's own listing after a refusal, and outputs recognized by their spelling |
+| [Dependencies come from DuckDB's parser and binder](script-dependencies.md), and [computed variables](computed-variables.md) | Matching tokens, and renaming calls |
+| [A table has one total order](table-order.md) | An order for each reader |
+| [One conversion of a function's results](result-conversion.md) | A check that left the casts to DuckDB and PyArrow |
+| [Every changed variable is sent or refused](function-state.md) | A search for the variables that a function uses |
+| [Permits](permits.md) and [revocable S3 requests](revocable-requests.md) | Tickets that a backup could restore, and retracting a late PUT |
+| [A MooseFS that does not sync is refused](moosefs-durability-check.md) | A warning in the manual |

@@ -54,3 +54,9 @@ A partition that was rewritten as two files while the job was queued lost rows: 
 That leaves 0.1 to 0.19 ms of FUSE calls per file, with or without attribute caching, which extrapolates to 60 to 115 s for
 600,000 files in one directory. A local disk takes 0.4 s for 100,000. The same trick took a snapshot task of 97 files on a
 new mount from 0.35-0.43 s to 0.20-0.30 s.
+
+## Readings that stay as in DuckDB
+
+A blank line in a CSV file of one column is NULL, a cast of a CSV column depends on the plan, a declared `JSON` column keeps its quotes, and stated
+`columns` or `types` turn the value checks off. Each gives the rows of plain DuckDB for what the script states, so changing it would break the
+promise of equal rows. The manual says what to write instead.

@@ -30,6 +30,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A comprehension called a function on the elements that its filter rejects](bug-comprehension-filter-ignored.md)
 - [Ten small gzip CSV files exhausted a task of 1 GB](bug-compressed-csv-memory.md)
 - [A truncated `x.csv.zst.tmp` was not verified](bug-compression-suffix.md)
+- [Workers created a native object from the default configuration](bug-configuration-before-import.md)
 - [A call that DuckDB evaluates while binding had no timeout](bug-constant-call-timeout.md)
 - [An instance that its class reaches was built without `__new__` or `__init__`](bug-constructor-skipped.md)
 - [An unnamed overwrite continued a job that had already committed](bug-continued-restored-job.md)
@@ -56,6 +57,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [`verify` passed a damaged log, and `vacuum` deleted live files](bug-damaged-log-unnoticed.md)
 - [The commit accepts an output file with a damaged page (open for large outputs)](bug-damaged-output-page.md)
 - [One flipped bit made the driver ignore a job](bug-damaged-record-version.md)
+- [A database that a module opens at import was not part of the identity](bug-database-at-import-is-stale.md)
 - [A dataset had the columns of other files than its job read](bug-dataset-columns.md)
 - [A dataset's relative path followed a later chdir](bug-dataset-follows-chdir.md)
 - [to_arrow and map_batches hid the input from the job's checks](bug-dataset-hides-input-checks.md)
@@ -69,6 +71,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Two parts of the Delta protocol were read too literally](bug-delta-paths-and-type-changes.md)
 - [A dictionary page larger than a task's memory failed the job](bug-dictionary-page-memory.md)
 - [A directory omitted compressed and upper-case files](bug-directory-extensions.md)
+- [A glob of directories reported an output's file as missing](bug-directory-glob-misses-file.md)
 - [Two permission fixes granted too much](bug-directory-owners.md)
 - [A directory read converted copies of its files](bug-directory-reads-copies.md)
 - [Erased rows stayed in the files of discarded versions](bug-discarded-versions-keep-erased-rows.md)
@@ -89,6 +92,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Jobs opened partitions that their filter excludes](bug-excluded-partitions-opened.md)
 - [An executor gave one job the model, class or function of another](bug-executor-serves-two-jobs.md)
 - [A command exited with 2 instead of 5 during a remount](bug-exit-code-during-remount.md)
+- [A submission did not return after a plot](bug-figure-blocks-submission.md)
 - [A function's thread could not open the function's files](bug-file-path-in-thread.md)
 - [An update of an absent output had no precondition](bug-first-in-place-update.md)
 - [The first update of a text output deleted the rows of another job](bug-first-text-update.md)
@@ -103,6 +107,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Without a free inode, gc freed nothing](bug-gc-without-inodes.md)
 - [The second retry with a generated job id published an unknown job again](bug-generated-id-unknown-outcome.md)
 - [A generator took a `.gz` file of 0 bytes for one without rows](bug-generator-accepts-empty-archive.md)
+- [The generator of `read_files` lacked the decimal context](bug-generator-decimal-context.md)
 - [A glob omitted the target of an earlier COPY](bug-glob-covers-earlier-copy.md)
 - [A glob omitted an output that is named like a file](bug-glob-omits-output.md)
 - [Another program's glob omitted an output during `--overwrite`](bug-glob-omits-replaced-output.md)
@@ -111,6 +116,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A glob read both an output and its linked input](bug-glob-reads-linked-input.md)
 - [A glob read part of an output that it matched by name](bug-glob-reads-part-of-output.md)
 - [A recursive glob over a table returned wrong rows](bug-glob-reads-table.md)
+- [An unrelated `glob()` made a reader refuse its explicit path](bug-glob-refuses-explicit-path.md)
 - [An interrupted overwrite's guard survives its retry](bug-guard-after-unknown-outcome.md)
 - [The removal of a guard directory deleted other programs' files](bug-guard-removal-deletes-foreign-file.md)
 - [A hard-link snapshot committed a refused table version](bug-hard-link-snapshot.md)
@@ -154,8 +160,11 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A task committed the rows of an input that was being overwritten](bug-late-write-report.md)
 - [A statement saw the names of later statements](bug-later-name-changes-statement.md)
 - [A subquery's `ORDER BY` did not pass `unnest` in `FROM`](bug-lateral-unnest-loses-order.md)
+- [A module that a function imports in its body lacked its files](bug-lazy-import-omits-files.md)
+- [The comparison of packages refused ordinary programs](bug-library-state-refusals.md)
 - [An overwrite never ended if its output became a symbolic link loop](bug-link-loop-blocks-overwrite.md)
 - [A list result was converted under an inferred type](bug-list-result-type-inferred.md)
+- [A loader that an import calls kept the worker's environment value](bug-loader-at-import-environment.md)
 - [A local retry did not wait for the cache timeout](bug-local-cache-timeout.md)
 - [Local and installed modules were mistaken for each other](bug-local-module-detection.md)
 - [Repeating a committed local job replaced a later job's output](bug-local-retry-replaces-later-output.md)
@@ -209,6 +218,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A scalar function could not return a NumPy number](bug-numpy-scalar-result.md)
 - [Two commands failed after a change of the user or umask](bug-other-umask-or-user.md)
 - [A second mount hid an update in place](bug-output-behind-second-mount.md)
+- [A repeated job id misjudged copies of an output's files](bug-output-copy-misjudges-id.md)
 - [An output below `state/` was evicted](bug-output-in-state-directory.md)
 - [An output inside a Delta table was accepted](bug-output-inside-table.md)
 - [A failed overwrite left a committed output in its backup directory](bug-output-left-in-backup.md)
@@ -218,7 +228,10 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Retries with partly changed input or code](bug-overlapping-retries.md)
 - [An overwrite did not record a job that committed just before its rename](bug-overwrite-omits-concurrent-job.md)
 - [An import in a function's body was refused for an assignment of its own package](bug-package-assignment-refused.md)
+- [A job could mix two builds of one package version](bug-package-builds-mixed.md)
+- [Workers lacked a change to a package or to the standard library](bug-package-change-not-sent.md)
 - [A union of int64 and uint64 Parquet columns was rounded](bug-parquet-union-hugeint.md)
+- [`hive_types` for one key turned off the check of the others](bug-partial-hive-types.md)
 - [A glob over one partition skipped the manifests](bug-partition-glob-manifests.md)
 - [A table was created that no refresh could copy rows from](bug-partition-name-fails-refresh.md)
 - [A paused subprocess of the driver held jobs in their commit](bug-paused-subprocess.md)
@@ -248,6 +261,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A commit recreated the directory of a removed table](bug-removed-table-recreated.md)
 - [Renaming the calls of a table variable missed some, and showed in values](bug-renamed-variable-calls.md)
 - [An intact table was called damaged if a commit repeated an appId](bug-repeated-app-id.md)
+- [A repeated job id passed its settings to later jobs](bug-repeated-id-leaks-settings.md)
 - [A repeated map key changed the other fields of its struct](bug-repeated-map-key.md)
 - [Two retries ignored missing evidence](bug-replaced-creation-reported.md)
 - [A replaced file with equal size and time kept its old rows](bug-replaced-input-same-time.md)
@@ -282,11 +296,14 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A rewrite committed over a damaged log, whose repair then doubled the rows](bug-rewrite-over-damaged-log.md)
 - [Root's commands left files that the cluster's user could not read](bug-root-owned-records.md)
 - [Large integers were rounded if two columns fed one output column](bug-rounded-integers-of-two-columns.md)
+- [A chain of self-joins crashed the planner](bug-row-estimate-overflow.md)
 - [A grouped CTE that was read under `NOT IN` was refused](bug-row-id-exposes-fetched-key.md)
 - [A running job read two contents of one file](bug-running-job-mixes-contents.md)
 - [A table's first version in S3 committed without its files](bug-s3-first-version-without-files.md)
 - [An S3 directory with a marker object was read as one empty file](bug-s3-marker-hides-directory.md)
+- [A driver exited if it loaded a job during an S3 outage](bug-s3-outage-ended-driver.md)
 - [An S3 outage failed a full refresh instead of stalling it](bug-s3-outage-failed-full-refresh.md)
+- [A table could not be written over HTTPS with a private CA](bug-s3-private-ca.md)
 - [`resume` of an unknown S3 commit was unknown again](bug-s3-resume-stayed-unknown.md)
 - [A table was committed at the URL of an existing object](bug-s3-table-below-object.md)
 - [A timeout of the planner's sample changed the shuffle of shards](bug-sample-changes-shuffle.md)
@@ -296,8 +313,10 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Python's types cannot hold some arguments](bug-scalar-arguments-changed.md)
 - [A scalar function's NaN was committed as NULL](bug-scalar-nan-becomes-null.md)
 - [`delta_scan` read part of a table whose log entry was truncated](bug-scan-of-damaged-log.md)
+- [An aggregate read references in place of a wide value](bug-selected-value-became-reference.md)
 - [`Session.write_parquet` did not bucket a repartitioned dataset](bug-session-write-not-bucketed.md)
 - [An instance that its class reaches was restored without `__setstate__`](bug-setstate-skipped.md)
+- [A variable read a setting of the client through query()](bug-setting-in-query-string.md)
 - [The rows of shards depend on the number of slots (fixed)](bug-shard-ties.md)
 - [A join with a short CSV file failed its integrity check](bug-short-csv-join.md)
 - [A signal during the import of DuckDB aborted the command](bug-signal-during-import.md)
@@ -359,6 +378,8 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [`vacuum` deleted files that a running refresh needed](bug-vacuum-breaks-refresh.md)
 - [`vacuum` kept other writers' deleted files](bug-vacuum-keeps-other-writers-files.md)
 - [Dates in one valid format made a file bad](bug-valid-dates.md)
+- [A variable from a table changed whether a cast applies to a CSV file's text](bug-variable-changes-csv-cast.md)
+- [A variable over files lost collations and saw other macros](bug-variable-copy-loses-state.md)
 - [A bad file in an excluded partition refused SET VARIABLE](bug-variable-excluded-partitions.md)
 - [glob() in SET VARIABLE bypassed the listing](bug-variable-glob-unchecked.md)
 - [Files that SET VARIABLE reads got no content check](bug-variable-input-unchecked.md)
@@ -370,16 +391,19 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [`glob()` omitted an output that was being replaced](bug-variable-omits-replaced-output.md)
 - [A variable was computed from an empty table](bug-variable-reads-empty-table.md)
 - [A variable over a view read an empty table](bug-variable-reads-empty-view.md)
+- [The value of a table variable decides a cast of a CSV column (open)](bug-variable-simplifies-csv-cast.md)
 - [A --var value changed before the query compared it](bug-variable-value-changed.md)
 - [verify passed an output whose data was lost](bug-verify-page-cache.md)
 - [SIGTERM crashed `verify --storage`](bug-verify-sigterm.md)
 - [A client waited without a limit for a job that no driver ended](bug-wait-without-deadline.md)
+- [Workers lacked the warning filters and the recursion limit](bug-warning-filters-not-sent.md)
 - [The web UI did not pad the hour before 10:00](bug-web-hour-format.md)
 - [A malformed request put the web token into the driver's log](bug-web-token-in-log.md)
 - [A large `LIMIT` of wide computed text exhausted a task's memory](bug-wide-limit-memory.md)
 - [Wide text computed from exchanged rows exhausted a task's memory](bug-wide-text-after-exchange.md)
 - [A window in `SET VARIABLE` aggregated excluded files](bug-window-over-excluded-files.md)
 - [A CSV file of words lost its first row](bug-word-table-loses-first-row.md)
+- [A worker ran another body of a function](bug-worker-defines-other-function.md)
 - [A worker exited if it had to start or signal an executor under EMFILE](bug-worker-descriptor-limit.md)
 - [A worker exited when an executor died at the descriptor limit](bug-worker-vmstat-exit.md)
 - [write_delta refused max_bad_files](bug-write-delta-lacks-bad-files.md)
