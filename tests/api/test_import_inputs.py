@@ -124,3 +124,16 @@ def test_worker_must_have_the_environment_of_a_loader_that_an_import_calls(tmp_p
     assert call_stored_function(code, tmp_path) == "'5'"
     with pytest.raises(ProgramError, match="environment variable LIMIT at import"):
         call_stored_function(code, tmp_path, LIMIT="6")
+
+
+@pytest.mark.parametrize("pattern", ["lists/*.csv", "lists/**/?.csv"])
+def test_identity_covers_the_files_of_a_glob_that_an_import_loads_into_a_database(tmp_path, pattern):
+    source = f"""import duckdb
+DATABASE = duckdb.connect()
+DATABASE.execute("CREATE TABLE words AS FROM read_csv('{pattern}')")
+def get(): return DATABASE.execute("FROM words").fetchall()"""
+    identities = []
+    for word in ("old", "new", "new"):
+        write_files(tmp_path, {"lists/a.csv": f"word\n{word}\n"})
+        identities.append(compute_identity(tmp_path, source))
+    assert identities[0] != identities[1] == identities[2]

@@ -59,7 +59,7 @@ class ScriptFiles:
             raise UnsupportedQueryError(
                 f"SET VARIABLE {error.statement.name} over paths that differ in each evaluation of the script",
                 "the client must know all files before it evaluates the variables",
-                "choose the paths with hash() instead of at random, or choose them from the result of glob()",
+                "choose the paths with hash() instead of at random, or among the files that glob() returns",
             ) from None
         if self._restart_counts:  # The script may choose at random from the result of glob().
             for source, listing in self._sources.values():

@@ -1,6 +1,7 @@
 """Finds what an import may put into a native object: files that no audit hook sees, the environment, and randomness."""
 
 import ctypes
+import glob
 import hashlib
 import os
 import re
@@ -25,6 +26,7 @@ _EVENT_FORMAT = "iIII"
 """struct inotify_event. That of a watched file has no name."""
 _RANDOM_NAMES = {"random", "secrets", "urandom", "getrandom", "uuid"}
 _PATH_PATTERN = re.compile(r"[\w./-]{1,200}\.\w+")
+_GLOB_PATTERN = re.compile(r"[\w./-]{0,200}[*?][\w./*?-]{0,200}\.\w+")
 _MAX_CALL_COUNT = 100
 """For each call site. A module may pass each line of a blocklist to a function."""
 
@@ -111,7 +113,15 @@ def _list_constant_paths(code: CodeType) -> Iterator[str]:
     """Yields the paths that the strings of a module may denote, also as a part of an f-string or of SQL."""
     strings, directory = collect_code_names(code).strings, os.path.dirname(code.co_filename)
     for text in strings.union(*map(_PATH_PATTERN.findall, strings)):
-        yield from (text, text.lstrip("/"), f"{directory}/{text}", f"{os.path.dirname(directory)}/{text}")
+        yield from _list_locations(text, directory)
+    for pattern in set().union(*map(_GLOB_PATTERN.findall, strings)):
+        is_recursive = not pattern.lstrip("./").startswith("*")  # Otherwise it could search a whole file system.
+        for location in _list_locations(pattern, directory):
+            yield from glob.iglob(location, recursive=is_recursive)
+
+
+def _list_locations(text: str, directory: str) -> tuple[str, ...]:
+    return text, text.lstrip("/"), f"{directory}/{text}", f"{os.path.dirname(directory)}/{text}"
 
 
 def list_open_files() -> set[str]:
