@@ -15,6 +15,7 @@ could have none, and `find -empty -delete` removed it. A job that had failed bef
 
 Wrong guesses:
 
+- No copy was thought to keep a change time. [A MooseFS snapshot does](bugs/bug-moosefs-snapshot-revived-job.md), so there the inode number counts too.
 - Every supported file system was assumed to have symbolic links, and a FUSE test file system has none. There the links are empty files, which `find -empty` removes.
 - Partita's own `**` takes a link without an extension for a missing directory, and refused. The links now end in `.link`, and the ticket's parent has the hidden suffix.
 - The first version ignored `ENOENT` while it created the retry permit, for a lost job directory. The simulator (table seed 16) found a cached lookup that

@@ -1,22 +1,27 @@
 """Decision records that are written in advance, so that a job can end on a full file system.
 
 Only the end of a job frees its space. Linking an existing record needs no new block, unless its directory must grow.
-For that, a publication can release a reserved file. A new driver overwrites the allocated block of another.
+For that, a publication can release a reserved file. A new driver overwrites the allocated block of another, and a
+commit to an object store those that its staging has reserved.
 """
 
 import errno
+import posixpath
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision, UnknownOutcome
-from partita.storage.interface import Result, Storage, translate_storage_errors
+from partita.storage.crash_points import CrashPoint
+from partita.storage.interface import Result, Storage, read_if_present, translate_storage_errors
 from partita.storage.layout import RESERVE_DIRECTORY, TEMPORARY_SUFFIX
 from partita.storage.records import create_exclusively, encode_record
 
 NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 _SPACE_NAME = "space"
 _SPACE_BYTES = 64 << 10
-_BLOCK_NAMES = tuple(f"block-{index}" for index in range(4))
+COMMIT_BLOCK_NAMES = tuple(f"block-{index}" for index in range(8))
+"""For the verdict, the manifest, the entry, the commit mark and two checkpoints with their pointers."""
+_BLOCK_NAMES = COMMIT_BLOCK_NAMES[:4]
 _RESERVED_DECISIONS = (
     Published(),
     Failure("the storage file system was full, so the cause could not be recorded. Free space, then resume the job."),
@@ -46,11 +51,11 @@ def write_reserved_decisions(storage: Storage) -> None:
                 directory.rename(temporary_name, name)
 
 
-def link_reserved_block(storage: Storage, path: str, data: bytes) -> None:
+def link_reserved_block(storage: Storage, path: str, data: bytes, block_directory: str = RESERVE_DIRECTORY) -> None:
     """Compete for path with data of at most one block, without allocating one. Does nothing if none is reserved."""
-    with storage.open_directory(RESERVE_DIRECTORY) as directory:
+    with storage.open_directory(block_directory) as directory:
         temporary_name = storage.generate_token() + TEMPORARY_SUFFIX
-        for name in _BLOCK_NAMES:
+        for name in _BLOCK_NAMES if block_directory == RESERVE_DIRECTORY else COMMIT_BLOCK_NAMES:
             with suppress(FileNotFoundError):
                 directory.rename(name, temporary_name)
                 directory.write_file(temporary_name, data)
@@ -60,6 +65,25 @@ def link_reserved_block(storage: Storage, path: str, data: bytes) -> None:
                 return
 
 
+def create_commit_record(
+    storage: Storage,
+    path: str,
+    data: bytes,
+    block_directory: str,
+    crash_points: tuple[CrashPoint, CrashPoint] | None = None,
+) -> bytes:
+    """Like create_exclusively. On full storage, use a block of block_directory, or else release the reserved file."""
+    with ignore_full_storage():
+        return create_exclusively(storage, path, data, crash_points)
+    with ignore_full_storage(), suppress(FileNotFoundError):  # An overwrite needs space under copy-on-write.
+        link_reserved_block(storage, path, data, block_directory)
+    if (winner := read_if_present(storage, path)) is not None:
+        storage.sync_directory(posixpath.dirname(path))
+        return winner
+    _release_reserved_space(storage)
+    return create_exclusively(storage, path, data, crash_points)
+
+
 def retry_with_reserved_space(storage: Storage, operation: Callable[[], Result]) -> Result:
     """If a link or a rename of the operation finds no space, release the reserved file and repeat it once."""
     try:
@@ -67,8 +91,7 @@ def retry_with_reserved_space(storage: Storage, operation: Callable[[], Result])
     except OSError as error:
         if error.errno not in NO_SPACE_ERRNOS or error.filename2 is None:
             raise
-    with suppress(FileNotFoundError):
-        storage.remove_file(f"{RESERVE_DIRECTORY}/{_SPACE_NAME}")
+    _release_reserved_space(storage)
     return operation()
 
 
@@ -93,6 +116,11 @@ def ignore_full_storage() -> Iterator[None]:
     except OSError as error:
         if error.errno not in NO_SPACE_ERRNOS:
             raise
+
+
+def _release_reserved_space(storage: Storage) -> None:
+    with suppress(FileNotFoundError):
+        storage.remove_file(f"{RESERVE_DIRECTORY}/{_SPACE_NAME}")
 
 
 def _get_name(decision: RunDecision) -> str:

@@ -50,14 +50,26 @@ def is_network_mounted(directory: str) -> bool:
 @functools.cache
 def has_stable_inodes(device: int) -> bool:
     """Whether all machines see one inode number for a file on this st_dev. An unknown file system must provide that."""
+    if (mount := _find_device_mount(device)) is None:
+        return True
+    names = {mount.file_system.removeprefix("fuse."), mount.source if mount.file_system == "fuse" else ""}
+    has_client_inodes = mount.file_system in ("cifs", "smb3") and "serverino" not in mount.options
+    return names.isdisjoint(_GENERATED_INODE_FILE_SYSTEMS) and not has_client_inodes
+
+
+def is_moosefs_device(device: int) -> bool:
+    """Not cached, because a later mount can reuse an st_dev."""
+    mount = _find_device_mount(device)
+    return mount is not None and (mount.file_system == "fuse.mfs" or mount.source.startswith(("mfs#", r"mfs\043")))
+
+
+def _find_device_mount(device: int) -> Mount | None:
     device_field = f"{os.major(device)}:{os.minor(device)}"
     for line in os.fsdecode(Path("/proc/self/mountinfo").read_bytes()).splitlines():
         if (fields := line.split(" "))[2] == device_field:
             file_system, source, options = fields[fields.index("-") + 1 :]
-            names = {file_system.removeprefix("fuse."), source if file_system == "fuse" else ""}
-            has_client_inodes = file_system in ("cifs", "smb3") and "serverino" not in options.split(",")
-            return names.isdisjoint(_GENERATED_INODE_FILE_SYSTEMS) and not has_client_inodes
-    return True
+            return Mount(file_system, options.split(","), source)
+    return None
 
 
 def read_mount_table() -> bytes:

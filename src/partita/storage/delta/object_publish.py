@@ -45,8 +45,7 @@ from partita.storage.interface import read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import find_output_manifest
 from partita.storage.publisher import Outcome, catch_permanent_error, describe_error
-from partita.storage.records import create_exclusively
-from partita.storage.reserve import ignore_full_storage
+from partita.storage.reserve import COMMIT_BLOCK_NAMES, create_commit_record
 from partita.storage.staged_directory import UNRECORDED_REASON
 from partita.storage.staged_files import LostOutputFilesError
 from partita.storage.staging import JobResult, build_intent
@@ -82,7 +81,7 @@ def check_object_output(spec: JobSpec) -> None:
 
 
 def stage_object_version(store: JobStore, epoch: int, result: JobResult) -> CommitIntent:
-    """The staging directory holds only the manifest and the entry. Raises LostOutputFilesError and OSError."""
+    """Stage the manifest, the entry and the reserved blocks. Raises LostOutputFilesError and OSError."""
     assert isinstance(result.plan.sink, TableSink)
     content = arrange_version(result, commit_id := derive_commit_id(result.spec.submission_id))
     prepare_previous_version(store, result)
@@ -97,8 +96,8 @@ def stage_object_version(store: JobStore, epoch: int, result: JobResult) -> Comm
     intent, manifests = build_intent(store, StagingDirectory(commit_id, path), result, content)
     with store.storage.open_directory(store.job_directory) as job_directory:
         job_directory.create_directory(path)
-        for name, data in {**manifests, **content.private_files}.items():
-            job_directory.write_file(f"{path}/{name}", data)
+        files = {**manifests, **content.private_files, **dict.fromkeys(COMMIT_BLOCK_NAMES, bytes(1))}
+        job_directory.run_parallel(lambda name: job_directory.write_file(f"{path}/{name}", files[name]), list(files))
         job_directory.run_parallel(job_directory.sync_directory, [path, ""])
     reach_crash_point(CrashPoint.STAGING_AFTER_MANIFEST)
     return intent
@@ -151,9 +150,9 @@ class ObjectTablePublisher(VersionPublisher):
         verdict_path = f"{self._store.record_directory}/verdict-{self._staging_path.partition('.')[0]}"
         if (verdict := read_if_present(self._storage, verdict_path)) is None:
             error = catch_permanent_error(prepare_commit)
-            verdict = create_exclusively(
-                self._storage, verdict_path, describe_error(error).encode() if error else _START_VERDICT
-            )
+            data = describe_error(error).encode() if error else _START_VERDICT
+            block_directory = f"{self._store.job_directory}/{self._staging_path}"
+            verdict = create_commit_record(self._storage, verdict_path, data, block_directory)
         if verdict != _START_VERDICT:
             return verdict.decode(errors="replace") or UNRECORDED_REASON
         if staged_files or self._has_own_entry(self._table) is None:
@@ -228,8 +227,8 @@ class ObjectTablePublisher(VersionPublisher):
         return manifest is None or bool(self._find_lost_files(manifest))
 
     def _write_metadata(self) -> None:
-        """Full storage must not delay the outcome."""
-        with ignore_full_storage(), suppress(PermissionError):
+        """The outcome waits for the mark, without which a later job would not detect the loss of the entry."""
+        with suppress(PermissionError):
             self._metadata_requests.write_object(self._get_mark_url(), b"", None)
             version, umask = self._version, self._intent.umask
             path, requests = self._spec.output_path, self._metadata_requests
@@ -280,7 +279,8 @@ class ObjectTablePublisher(VersionPublisher):
 
 def _open_request_log(store: JobStore, intent: CommitIntent, phase: str) -> RequestLog:
     name = f"{layout.REQUEST_PREFIX}{intent.staging_directory.partition('.')[0]}-{phase}"
-    return RequestLog(store.storage, f"{store.record_directory}/{name}")
+    block_directory = f"{store.job_directory}/{intent.staging_directory}"
+    return RequestLog(store.storage, f"{store.record_directory}/{name}", block_directory)
 
 
 def _find_own_version(url: str, uploads: Sequence[UploadRecord]) -> ObjectVersion | None:

@@ -16,7 +16,8 @@ from partita.model.object_version import ObjectVersion
 from partita.model.record import Record
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, read_if_present
-from partita.storage.records import create_exclusively, decode_record, encode_record
+from partita.storage.records import decode_record, encode_record
+from partita.storage.reserve import create_commit_record
 
 _DELETION_SECONDS = 3
 """How long the first deletion of an object is valid. Each repetition gets as much more, for slow storage."""
@@ -42,8 +43,8 @@ class _Content(NamedTuple):
 class RequestLog:
     """Methods raise OSError if the result is unknown, and may then be repeated. A closed log sends nothing."""
 
-    def __init__(self, storage: Storage, path_prefix: str) -> None:
-        self._storage, self._path_prefix = storage, path_prefix
+    def __init__(self, storage: Storage, path_prefix: str, block_directory: str) -> None:
+        self._storage, self._path_prefix, self._block_directory = storage, path_prefix, block_directory
 
     def has_requests(self) -> bool:
         return bool(read_if_present(self._storage, self._get_path(0)))
@@ -105,8 +106,8 @@ class RequestLog:
         return _Content(records, data is not None)
 
     def _append_record(self, index: int, record: UploadRecord | DeletionRecord) -> bool:
-        data = encode_record(record)
-        return create_exclusively(self._storage, self._get_path(index), data, _CRASH_POINTS) == data
+        path, data = self._get_path(index), encode_record(record)
+        return create_commit_record(self._storage, path, data, self._block_directory, _CRASH_POINTS) == data
 
     def _get_path(self, index: int) -> str:
         return f"{self._path_prefix}-{index}"
