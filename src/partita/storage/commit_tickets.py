@@ -6,13 +6,15 @@ which the writers of the storage directory share, so that they can remove it fro
 
 A failed job has no ticket, and may be cancelled after the backup too. A repeated command therefore resumes it only
 while its *retry permit* is valid, which lies in the job directory until the job is cancelled or committed.
+
+A restored history may lack later runs. All tickets of a submission share a prefix, by which a cancellation finds them.
 """
 
 import errno
 import os
 import posixpath
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import PurePath
 
 import xxhash
@@ -45,33 +47,39 @@ class TicketRemovalError(PartitaError):
 
 
 @translate_storage_errors()
-def generate_ticket_path(storage: Storage, output_path: str) -> str:
+def generate_ticket_path(storage: Storage, spec: JobSpec) -> str:
     """Return a new absolute path, or "" for a local run and for a temporary output.
 
-    It is in the highest writable ancestor of output_path, up to the one that contains the storage directory, because
+    It is in the highest writable ancestor of the output, up to the one that contains the storage directory, because
     every driver can reach that one, and users rarely remove it. Raises PlanningError if none is writable.
     """
+    output_path, prefix = spec.output_path, _get_ticket_prefix(spec)
     if is_object_url(output_path):  # The ticket is an empty object.
         is_shared = read_commit_directory(storage) is None
-        return f"{output_path}/{DATA_DIRECTORY}/{layout.TICKET_PREFIX}{storage.generate_token()}" if is_shared else ""
-    real_paths = [storage.get_real_path(path) for path in ("", posixpath.dirname(output_path))]
-    common_path = posixpath.commonpath(real_paths)
+        return f"{output_path}/{DATA_DIRECTORY}/{prefix}{storage.generate_token()}" if is_shared else ""
     is_temporary = layout.UNPUBLISHED_DIRECTORY_PATTERN.search(output_path)
     if is_temporary or read_commit_directory(storage) is not None:
         return ""
-    *ancestors, root_path = map(str, PurePath(output_path).parents)
     device_matches: list[bool] = []
-    for ancestor in [*reversed(ancestors), root_path]:
-        if PurePath(storage.get_real_path(ancestor)).is_relative_to(common_path):
-            with open_mount(storage, ancestor) as (root, path), suppress(FileNotFoundError, PermissionError):
-                # In a container, the ancestors of a mount are private to it.
-                device_matches.append(root.get_info(path).device == root.get_info(layout.JOBS_DIRECTORY).device)
-                if device_matches[-1] and root.is_writable(path):
-                    name = layout.TICKET_PREFIX + storage.generate_token() + layout.HIDDEN_SUFFIX
-                    return posixpath.join(ancestor, name, layout.TICKET_NAME)
+    for ancestor in _iterate_ticket_ancestors(storage, output_path):
+        with open_mount(storage, ancestor) as (root, path), suppress(FileNotFoundError, PermissionError):
+            # In a container, the ancestors of a mount are private to it.
+            device_matches.append(root.get_info(path).device == root.get_info(layout.JOBS_DIRECTORY).device)
+            if device_matches[-1] and root.is_writable(path):
+                name = prefix + storage.generate_token() + layout.HIDDEN_SUFFIX
+                return posixpath.join(ancestor, name, layout.TICKET_NAME)
     if device_matches and not any(device_matches):  # No rename can publish an output on another file system.
         return ""
     raise PlanningError(f"cannot create output {output_path}: this user has no write permission for its parent")
+
+
+def _iterate_ticket_ancestors(storage: Storage, output_path: str) -> Iterator[str]:
+    """Yield the directories that may hold a ticket, in the order of preference."""
+    common_path = posixpath.commonpath([storage.get_real_path(path) for path in ("", posixpath.dirname(output_path))])
+    *ancestors, root_path = map(str, PurePath(output_path).parents)
+    for ancestor in [*reversed(ancestors), root_path]:
+        if PurePath(storage.get_real_path(ancestor)).is_relative_to(common_path):
+            yield ancestor
 
 
 def generate_private_directory(storage: Storage) -> str:
@@ -156,15 +164,56 @@ def may_have_committed(store: JobStore) -> bool:
 def revoke_tickets(store: JobStore, history: JobHistory) -> None:
     """Remove the ticket of each run that has ended. Raises TicketRemovalError and StorageUnavailableError."""
     paths = [decision.ticket_path for decision in history.decisions if isinstance(decision, Resumption)]
+    errors: dict[str, PermanentError | None] = {}
     with suppress(CorruptRecordError):
-        paths.insert(0, (store.cached_spec or store.read_spec()).ticket_path)
+        paths.insert(0, (spec := store.cached_spec or store.read_spec()).ticket_path)
+        if history.state == "cancelled" and any(_get_ticket_prefix(spec) in path for path in paths):
+            errors = _revoke_unrecorded_tickets(store, spec, history, paths)
     ended_paths = paths[:-1] if history.state in ("running", "publishing") else paths
-    errors = {path: _revoke_ticket(store, path, history.state) for path in ended_paths if path}
+    errors |= {path: _revoke_ticket(store, path, history.state) for path in ended_paths if path}
     for path, error in errors.items():
         if error:
             raise TicketRemovalError(
                 f"its ticket {path} cannot be removed: {error.strerror if isinstance(error, OSError) else error}"
             )
+
+
+def _revoke_unrecorded_tickets(
+    store: JobStore, spec: JobSpec, history: JobHistory, recorded_paths: list[str]
+) -> dict[str, PermanentError | None]:
+    """Remove the submission's tickets that are not in recorded_paths. Call before removing the retry permit."""
+
+    def remove_tickets() -> None:
+        for path in sorted(set(_list_tickets(storage, spec)).difference(recorded_paths)):
+            errors[path] = remove_ticket(storage, path)
+
+    storage, pattern = store.storage, f"{_get_ticket_prefix(spec)}*"
+    record_path = f"{store.record_directory}/{layout.REVOKED_PREFIX}{_hash_path(pattern)}"
+    errors: dict[str, PermanentError | None] = {}
+    if is_present(storage, record_path):
+        return errors
+    # Unless it was restored, a failed job can be cancelled without access to S3.
+    is_optional = is_object_url(spec.output_path) and has_retry_permit(store, history)
+    with suppress(OSError, PlanningError, StorageUnavailableError) if is_optional else nullcontext():
+        if error := catch_permanent_error(remove_tickets):
+            errors |= {} if is_optional else {pattern: error}
+    if not any(errors.values()):
+        with suppress(OSError):  # Other clients then repeat the listing.
+            storage.create_empty_file(record_path)
+    return errors
+
+
+def _list_tickets(storage: Storage, spec: JobSpec) -> list[str]:
+    """Skips an ancestor without read permission."""
+    prefix, paths = _get_ticket_prefix(spec), []
+    if is_object_url(spec.output_path):
+        names = select_tree(storage, url := f"{spec.output_path}/{DATA_DIRECTORY}").list_directory(url)
+        return [f"{url}/{name}" for name in names if name.startswith(prefix)]
+    for ancestor in _iterate_ticket_ancestors(storage, spec.output_path):
+        with open_mount(storage, ancestor) as (root, path), suppress(PermissionError, NotADirectoryError):
+            names = list_if_present(root, path)
+            paths += [posixpath.join(ancestor, name, layout.TICKET_NAME) for name in names if name.startswith(prefix)]
+    return paths
 
 
 def _revoke_ticket(store: JobStore, ticket_path: str, state: RunState) -> PermanentError | None:
@@ -251,6 +300,10 @@ def _catch_refusal(operation: Callable[[], None]) -> PermanentError | None:
 
 def _get_ticket_path(store: JobStore, history: JobHistory) -> str:
     return history.get_run_options(store.cached_spec or store.read_spec()).ticket_path
+
+
+def _get_ticket_prefix(spec: JobSpec) -> str:
+    return f"{layout.TICKET_PREFIX}{_hash_path(spec.submission_id)}-"
 
 
 def _get_retry_permit_path(store: JobStore, ticket_path: str) -> str:

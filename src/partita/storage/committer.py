@@ -231,7 +231,7 @@ def fail_job(store: JobStore, history: JobHistory, failure: Failure) -> JobHisto
 def commit_resumption(store: JobStore, resumption: Resumption) -> JobHistory:
     """Compete for the next run of a failed job, which gets a ticket and may replace the output's current commit."""
     storage, spec = store.storage, store.read_spec()
-    commit_id, ticket_path = read_replaceable_commit_id(storage, spec), generate_ticket_path(storage, spec.output_path)
+    commit_id, ticket_path = read_replaceable_commit_id(storage, spec), generate_ticket_path(storage, spec)
     resumption = replace(resumption, output_commit_id=commit_id, ticket_path=ticket_path)
     private_directory = generate_private_directory(storage)
     with remove_ticket_if_full(storage, ticket_path):

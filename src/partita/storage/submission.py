@@ -114,7 +114,7 @@ def submit_job(
     try:
         winner = store.read_spec()
     except JobNotFoundError:
-        spec = msgspec.structs.replace(spec, ticket_path=generate_ticket_path(storage, spec.output_path))
+        spec = msgspec.structs.replace(spec, ticket_path=generate_ticket_path(storage, spec))
         files = {
             layout.SPEC_NAME: encode_record(spec),
             layout.PLAN_NAME: encode_record(planned_job.plan),
