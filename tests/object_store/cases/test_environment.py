@@ -38,6 +38,7 @@ def run_job(tmp_path, url):
         {"AWS_ENDPOINT_URL_S3": ""},
         {"AWS_CONDITIONAL_PUT": "disabled"},
         {"AWS_PROFILE": "absent"},
+        {"AWS_CA_BUNDLE": "", "SSL_CERT_FILE": "/absent"},
     ],
     ids=lambda environment: next(iter(environment)),
 )
@@ -62,6 +63,17 @@ def test_table_is_committed_conditionally_to_the_checked_server(run_job, tmp_pat
 def test_invalid_variable_is_named_without_its_value(run_job, name, value):
     message = run_job({name: value}, exit_code=3).stderr
     assert name in message and "dummy" not in message
+
+
+def test_requests_are_signed_for_a_region_that_is_no_host_name(run_job, url, proxy):
+    proxy.reset()
+    run_job({"AWS_REGION": "my_region"})
+    uploads = [item for item in proxy.requests if "uploadId" in item.path]
+    assert {item.headers["authorization"].split("/")[2] for item in uploads} == {"my_region"}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_REGION", "my_region")
+        patch.setattr(revocable_requests, "_create_client", revocable_requests._create_client.__wrapped__)
+        assert "%2Fmy_region%2F" in revocable_requests.sign_deletion(f"{url}/key", 1).signed_url
 
 
 def test_listing_function_in_the_query_is_refused_as_for_a_local_path(run_job, url):

@@ -22,6 +22,7 @@ from partita.model.record import Record
 
 _TIMEOUT_SECONDS = 20
 _MAX_ATTEMPT_COUNT = 3
+_DEFAULT_REGION = "us-east-1"
 _FILE_PROVIDER_NAMES = ("boto-config", "ec2-credentials-file")
 
 
@@ -171,15 +172,22 @@ def _create_client(process_id: int) -> Any:
         retries={"mode": "standard", "total_max_attempts": _MAX_ATTEMPT_COUNT},
         request_checksum_calculation="when_required",
     )
+    region = os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION") or _DEFAULT_REGION
+
+    def set_signing_region(request: Any, **_: object) -> None:
+        request.context.setdefault("signing", {})["region"] = region
+
+    if endpoint:  # region_name must be a host name, which a private server's region need not be.
+        session.register("before-sign.s3", set_signing_region)
     try:
         return session.create_client(
             "s3",
-            region_name=os.environ.get("AWS_REGION") or os.environ.get("AWS_DEFAULT_REGION") or "us-east-1",
+            region_name=_DEFAULT_REGION if endpoint else region,
             endpoint_url=endpoint or None,
             aws_access_key_id=os.environ.get("AWS_ACCESS_KEY_ID") or None,
             aws_secret_access_key=os.environ.get("AWS_SECRET_ACCESS_KEY") or None,
             aws_session_token=os.environ.get("AWS_SESSION_TOKEN") or None,
-            verify=_find_ca_file(),
+            verify=_find_ca_file() or True,
             config=config,
         )
     except Exception as error:
