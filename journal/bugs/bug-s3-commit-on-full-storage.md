@@ -7,10 +7,10 @@ committed without `_committed`. After a loss of the entry, the next append then 
 
 **Cause.** The verdict and each request record need a block. The reserved file was released only after a failed link or rename, and the mark's `ENOSPC` was ignored.
 
-**Fix.** The staging writes eight files of one block, which the records overwrite on full storage. Releasing the reserved file alone was rejected, because
+**Fix.** The staging writes ten files of one block, which the records overwrite on full storage. Releasing the reserved file alone was rejected, because
 any other writer can take that space. It remains the second resort, for repeated requests, copy-on-write file systems and an intent of 0.7.0.
 If both are used up, the commit waits for space: no outcome omits the mark.
 
-**Cost.** Eight more fsynced files for each S3 commit (not timed).
+**Cost.** Ten more fsynced files for each S3 commit (not timed).
 
 **Test.** `tests/object_store/cases/test_full_storage.py`.

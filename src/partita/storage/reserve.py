@@ -19,8 +19,8 @@ from partita.storage.records import create_exclusively, encode_record
 NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 _SPACE_NAME = "space"
 _SPACE_BYTES = 64 << 10
-COMMIT_BLOCK_NAMES = tuple(f"block-{index}" for index in range(8))
-"""For the verdict, the manifest, the entry, the commit mark and two checkpoints with their pointers."""
+COMMIT_BLOCK_NAMES = tuple(f"block-{index}" for index in range(10))
+"""For the verdict, two guards, the manifest, the entry, the commit mark and two checkpoints with their pointers."""
 _BLOCK_NAMES = COMMIT_BLOCK_NAMES[:4]
 _RESERVED_DECISIONS = (
     Published(),

@@ -77,7 +77,8 @@ def test_entry_put_is_repeated_until_the_log_decides(cluster, query, url, proxy,
 
 @pytest.mark.parametrize(
     "crash_point",
-    [point for point in CrashPoint if point.startswith(("staging_after", "decision_after", "version", "request"))],
+    [point for point in CrashPoint if point.startswith(("staging_after", "decision_after", "version", "request"))]
+    + ["request_before_link:kill:3", "request_after_link:kill:3"],  # Two guards precede the manifest.
 )
 def test_next_driver_finishes_the_commit(cluster, query, url, crash_point):
     driver = cluster.start_driver(crash_point=crash_point)

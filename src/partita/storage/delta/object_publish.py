@@ -188,8 +188,9 @@ class ObjectTablePublisher(VersionPublisher):
 
     def _send_entry(self, staged_files: Mapping[str, bytes]) -> None:
         table = self._table
-        guard_urls = [table.resolve_path(path) for path in (log.GUARD_NAME, log.GLOB_GUARD_PATH)]
-        table.run_parallel(lambda url: client.write_object(url, log.GUARD_CONTENT), guard_urls)
+        for url in map(table.resolve_path, (log.GUARD_NAME, log.GLOB_GUARD_PATH)):
+            if not (version := find_object_version(url)) or version.size_bytes != len(log.GUARD_CONTENT):
+                self._entry_requests.write_object(url, log.GUARD_CONTENT, version)
         if self._write_manifest(staged_files[layout.OUTPUT_MANIFEST_NAME]):
             reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
             entry = staged_files[log.STAGED_ENTRY_NAME]
