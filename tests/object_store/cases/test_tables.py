@@ -157,7 +157,7 @@ def test_unsafe_outputs_are_refused(workspace, proxy):
     workspace.table += "/inner"
     assert "is inside the Delta table" in workspace.run_job(exit_code=3)
     workspace.table = f"{workspace.url}/data"
-    assert "is not a Delta table" in workspace.run_job("--overwrite", exit_code=3)
+    assert "is not a Delta table" in workspace.run_job("--overwrite", "--job-id=update", exit_code=3)
     assert "is not a Delta table" in run_command("verify", workspace.table, exit_code=2).stderr
     workspace.table = "s3://absent-bucket/table"
     assert "the bucket does not exist" in workspace.run_job(exit_code=3)
