@@ -11,10 +11,11 @@ could have none, and `find -empty -delete` removed it. A job that had failed bef
 | Record a link's change time | A backup by `cp -al` would fail them. |
 | **Record both, and accept either** | Chosen. Each of those changes one time, and any copy both. So does `chown -R`, which costs a `resume`. |
 | A regular file with the times | Not built. Readers of an ancestor directory would open it. The times are in the names of links to `/dev/null` instead. |
-| For a failed job, keep the outer ticket directory until it is cancelled | Not built. It would stay beside the outputs for a week. A second permit in the job directory goes with the cleanup, and serves S3 too. |
+| For a failed job, keep the outer ticket directory until it is cancelled | Not built. It would stay beside the outputs for a week. A second permit among the job's records serves S3 too. |
 
 Wrong guesses:
 
+- The retry permit first lay in the job directory, whose [deletion then counted as a restore](bugs/bug-retry-refused-without-job-directory.md).
 - No copy was thought to keep a change time. [A MooseFS snapshot does](bugs/bug-moosefs-snapshot-revived-job.md), so there the inode number counts too.
 - Every supported file system was assumed to have symbolic links, and a FUSE test file system has none. There the links are empty files, which `find -empty` removes.
 - Partita's own `**` takes a link without an extension for a missing directory, and refused. The links now end in `.link`, and the ticket's parent has the hidden suffix.

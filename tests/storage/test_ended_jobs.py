@@ -197,6 +197,20 @@ def test_repeated_command_does_not_resume_a_job_that_was_cancelled_after_the_bac
     assert store.read_history().state == "failed"
 
 
+@pytest.mark.parametrize(
+    ("job_id", "command"), [("nightly", "rm -r {0}"), ("nightly", "rm -r {0}/*"), (None, "rm -r {0}/*")]
+)
+def test_repeated_command_resumes_a_job_whose_job_directory_was_removed(storage, output_path, job_id, command):
+    store = submit_script(storage, output_path, job_id).job.store
+    for _ in range(2):
+        fail_running_job(store)
+        os.makedirs(storage.resolve_path(f"{store.job_directory}/files"), exist_ok=True)
+        subprocess.run(command.format(store.job_directory), shell=True, cwd=storage.directory, check=True)
+        assert submit_script(storage, output_path, job_id).action == "resumed"
+    cancel_job(store)
+    assert not list(Path(storage.directory).rglob("retry-*"))
+
+
 def test_cancelled_job_does_not_hide_a_commit_of_its_id_from_another_storage_directory(storage, output_path, tmp_path):
     cancel_job(submit_script(storage, output_path, "nightly").job.store)
     assert submit_script(storage, output_path, "nightly").action == "cancelled"

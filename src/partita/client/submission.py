@@ -191,7 +191,7 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         request.check_named_job_may_resume()
         if not has_retry_permit(job.store, history):
             raise UsageError(
-                f"job {spec.job_id} has failed, and its job directory was restored, copied or removed, so it may have "
+                f"job {spec.job_id} has failed, and its records were restored or copied, so it may have "
                 f"been cancelled since. To continue it, run: {job.format_command('resume')}"
             )
     if _is_stopped(job):

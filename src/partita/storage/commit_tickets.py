@@ -5,7 +5,7 @@ that has ended. The end of a run removes the ticket, which needs no free space. 
 which the writers of the storage directory share, so that they can remove it from any directory.
 
 A failed job has no ticket, and may be cancelled after the backup too. A repeated command therefore resumes it only
-while its *retry permit* is valid, which lies in the job directory until the job is cancelled or committed.
+while its *retry permit* is valid, which lies among the job's records until the job is final.
 
 A restored history may lack later runs. All tickets of a submission share a prefix, by which a cancellation finds them.
 """
@@ -87,19 +87,20 @@ def generate_private_directory(storage: Storage) -> str:
 
 
 @translate_storage_errors()
-def create_ticket(store: JobStore, ticket_path: str) -> None:
+def create_ticket(storage: Storage, record_directory: str, ticket_path: str) -> None:
     """Call before committing the record that names ticket_path, and after writing a private copy of the spec.
 
     That copy has ticket_path and lies in generate_private_directory, where gc finds it if the caller is killed.
     """
     if not ticket_path:
         return
-    storage = store.storage
-    with open_mount(storage, _get_retry_permit_path(store, ticket_path)) as (root, path):
+    with open_mount(storage, _get_retry_permit_path(record_directory, ticket_path)) as (root, path):
         try:
+            root.create_directory(posixpath.dirname(path))
             create_permit(root, path)
+            root.sync_directory(record_directory)
         except FileNotFoundError:
-            if is_present(root, store.job_directory):  # Otherwise it was lost, or the job has ended meanwhile.
+            if is_present(root, record_directory):  # Otherwise the job's records were removed.
                 raise
     if is_object_url(ticket_path):
         select_tree(storage, ticket_path).create_empty_file(ticket_path)
@@ -146,11 +147,15 @@ def check_ticket(store: JobStore, history: JobHistory) -> None:
 
 
 def has_retry_permit(store: JobStore, history: JobHistory) -> bool:
-    """Return False if the job directory is a copy, so that the job may have ended since."""
+    """Return False if the job's records are a copy, so that the job may have ended since."""
     if not (ticket_path := _get_ticket_path(store, history)):
         return True
-    with open_mount(store.storage, _get_retry_permit_path(store, ticket_path)) as location:
+    with open_mount(store.storage, _get_retry_permit_path(store.record_directory, ticket_path)) as location:
         return is_permit_valid(*location)
+
+
+def remove_retry_permit(store: JobStore, ticket_path: str) -> PermanentError | None:
+    return remove_ticket(store.storage, ticket_path and _get_retry_permit_path(store.record_directory, ticket_path))
 
 
 def may_have_committed(store: JobStore) -> bool:
@@ -220,8 +225,8 @@ def _revoke_ticket(store: JobStore, ticket_path: str, state: RunState) -> Perman
     storage = store.storage
     record_path = f"{store.record_directory}/{layout.REVOKED_PREFIX}{_hash_path(ticket_path)}"
     is_revoked = is_present(storage, record_path)
-    ends_retries = state == "cancelled" or (state == "committed" and not is_revoked)
-    if ends_retries and (error := _remove_directory_permit(storage, _get_retry_permit_path(store, ticket_path))):
+    error = remove_retry_permit(store, ticket_path) if state in ("cancelled", "committed", "expired") else None
+    if error and (state == "cancelled" or not is_revoked):
         return error
     if is_revoked and is_object_url(ticket_path):
         return None
@@ -306,8 +311,9 @@ def _get_ticket_prefix(spec: JobSpec) -> str:
     return f"{layout.TICKET_PREFIX}{_hash_path(spec.submission_id)}-"
 
 
-def _get_retry_permit_path(store: JobStore, ticket_path: str) -> str:
-    return f"{store.job_directory}/{layout.RETRY_PERMIT_PREFIX}{_hash_path(ticket_path)}"
+def _get_retry_permit_path(record_directory: str, ticket_path: str) -> str:
+    """It has the layout of a ticket."""
+    return f"{record_directory}/{layout.RETRY_PERMIT_PREFIX}{_hash_path(ticket_path)}/{layout.TICKET_NAME}"
 
 
 def _hash_path(ticket_path: str) -> str:

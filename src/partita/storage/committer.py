@@ -35,6 +35,7 @@ from partita.storage.commit_tickets import (
     create_ticket,
     generate_private_directory,
     generate_ticket_path,
+    remove_retry_permit,
     remove_ticket,
     remove_ticket_if_full,
     revoke_tickets,
@@ -240,10 +241,11 @@ def commit_resumption(store: JobStore, resumption: Resumption) -> JobHistory:
             storage.write_file(
                 f"{private_directory}/{SPEC_NAME}", encode_record(replace(spec, ticket_path=ticket_path))
             )
-        create_ticket(store, ticket_path)
+        create_ticket(storage, store.record_directory, ticket_path)
         history = store.commit_latest_decision(resumption)
     if resumption not in history.decisions:
         remove_ticket(storage, ticket_path)
+        remove_retry_permit(store, ticket_path)
     with suppress(OSError):  # gc removes it.
         remove_tree(storage, private_directory)
     return history

@@ -16,7 +16,7 @@ from partita.model.errors import (
 from partita.model.job import Expiration
 from partita.model.paths import is_object_url
 from partita.storage import job_index, layout
-from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash
+from partita.storage.cleanup import clean_up_job, discard_directory, empty_trash, remove_tree
 from partita.storage.commit_tickets import (
     TicketRemovalError,
     may_have_committed,
@@ -135,7 +135,7 @@ def _holds_replaced_files(storage: Storage, record_directory: str, name: str) ->
 
 
 def _is_job_detail(name: str) -> bool:
-    prefixes = layout.LISTINGS_NAME, layout.LOG_PREFIX, layout.HOT_KEY_VALUES_NAME
+    prefixes = layout.LISTINGS_NAME, layout.LOG_PREFIX, layout.HOT_KEY_VALUES_NAME, layout.RETRY_PERMIT_PREFIX
     return name.startswith(prefixes) or name.endswith(layout.TEMPORARY_SUFFIX)
 
 
@@ -189,6 +189,9 @@ def _remove_job_details(store: JobStore) -> int:
     """Keep the specification, plan, decisions and status, so that the job id stays taken and its outcome known."""
     file_count = 0
     for name in filter(_is_job_detail, store.storage.list_directory(store.record_directory)):
+        if name.startswith(layout.RETRY_PERMIT_PREFIX):  # Left by an interrupted resumption.
+            file_count += remove_tree(store.storage, f"{store.record_directory}/{name}")
+            continue
         with suppress(FileNotFoundError):
             store.storage.remove_file(f"{store.record_directory}/{name}")
             file_count += 1

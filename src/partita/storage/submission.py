@@ -177,7 +177,7 @@ def _create_job(
     if layout.LOCAL_STORAGE_PREFIX not in storage.resolve_path(""):  # A local run keeps no finished jobs.
         steps.append(partial(add_entries, storage, [build_entry(spec)]))
     storage.run_parallel(operator.call, steps, min_items_per_thread=1)
-    create_ticket(store, spec.ticket_path)
+    create_ticket(storage, private_directory, spec.ticket_path)
     reach_crash_point(CrashPoint.SUBMIT_BEFORE_RENAME)
     try:
         storage.rename(private_directory, store.record_directory)
