@@ -1,4 +1,5 @@
 import os
+import shutil
 
 import pytest
 
@@ -17,8 +18,8 @@ def test_unreadable_records_of_one_job_block_no_other(workspace, is_truncated):
         if is_truncated:
             os.truncate(f"{directory}/decision-0", 7)
         else:
-            for name in os.listdir(directory):
-                os.remove(f"{directory}/{name}")
+            shutil.rmtree(directory)
+            os.mkdir(directory)
         cluster.start_driver()
         cluster.start_worker()
         options = ("--storage", cluster.storage.directory)

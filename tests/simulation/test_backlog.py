@@ -18,7 +18,8 @@ from tests.simulation.schedule import run_schedule
     ],
 )
 def test_guarantees_hold(options: str, required_events: tuple[str, ...]) -> None:
-    results = [run_schedule(seed, **{f"has_{name}": True for name in options.split()}) for seed in range(60)]
+    seeds = range(80 if options == "recursion" else 60)  # An adopted queue is rare.
+    results = [run_schedule(seed, **{f"has_{name}": True for name in options.split()}) for seed in seeds]
     assert {result.seed: result.violation for result in results if result.violation} == {}
     counters = sum((result.counters for result in results), Counter())
     assert [event for event in required_events if not counters[event]] == []
