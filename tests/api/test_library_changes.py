@@ -59,6 +59,7 @@ def get_client():
     if _client is None: _client = {"context": ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), "requests": []}
     return _client
 def download(name): get_client()["requests"].append(name)
+def set_words(words): WORDS[:] = words
 _threads = [None]
 def start_thread(): _threads[0] = concurrent.futures.ThreadPoolExecutor(1)
 def format_text():
@@ -81,6 +82,12 @@ class Getter:
     def __call__(self): return package.get("LIMIT")
 getter = Getter()
 """
+OPENER = """
+import urllib.request
+class Rewriter(urllib.request.BaseHandler):
+    def data_request(self, request): return urllib.request.Request("data:,new")
+urllib.request.install_opener(urllib.request.build_opener(Rewriter))
+"""
 
 
 @pytest.mark.parametrize(
@@ -96,6 +103,8 @@ getter = Getter()
         ("package.STARTED_AT = 5", "package.get('STARTED_AT')", 5),
         ("package.get('OPTIONS')['limit'] = 5", "package.get('OPTIONS')['limit']", 5),
         ("package.get('WORDS').remove('a')", "sorted(package.get('WORDS'))", list("bcdef")),
+        ("package.WORDS.sort()", "package.get('WORDS')", list("abcdef")),
+        ("package.set_words('abcdef')", "package.get('WORDS')", list("abcdef")),
         ("package.get('ZONES').default = 'CET'", "package.get('ZONES').default", "CET"),
         ("package.get_umask()", "package.get_umask()", 0o123),
         ("package.find_model(b'a')", "package.find_model(b'a').hexdigest()[:4]", "0cc1"),
@@ -107,8 +116,16 @@ getter = Getter()
     ],
     ids=[
         *("constructor", "local_import", "class_method", "deleted", "added", "replaced_alias", "random_default"),
-        *("clock_default", "beside_clock", "unordered", "beside_resource", "initializer", "native_memo", "resource"),
-        *("listed_resource", "optional_dependency", "connection", "cached_result"),
+        *("clock_default", "beside_clock", "unordered", "sorted", "ordered_by_setter", "beside_resource"),
+        *(
+            "initializer",
+            "native_memo",
+            "resource",
+            "listed_resource",
+            "optional_dependency",
+            "connection",
+            "cached_result",
+        ),
     ],
 )
 def test_change_of_a_package_is_sent(tmp_path, statements, expression, expected):
@@ -129,6 +146,8 @@ def test_change_of_a_package_is_sent(tmp_path, statements, expression, expected)
             "copy.copy(uuid.uuid4())",
             0,
         ),
+        (OPENER, "urllib.request.urlopen('data:,old').read()", b"new"),
+        ("import gettext; gettext.install('messages')", "_('a')", "a"),
         ("import builtins; builtins.LIMIT = 5", "LIMIT", 5),
         ("import json; f = json.dumps; json.dumps = lambda value: f([value])", "__import__('json').dumps(1)", "[1]"),
         (
@@ -144,6 +163,28 @@ def test_change_of_a_package_is_sent(tmp_path, statements, expression, expected)
 )
 def test_change_of_the_standard_library_is_sent(tmp_path, statements, expression, expected):
     assert evaluate_on_worker(tmp_path, {}, statements, f"lambda: {expression}") == repr(expected)
+
+
+OPERATORS = """
+import hashlib
+class Operator:
+    def __init__(self, name, shared):
+        self.name, self.state = name, hashlib.md5()
+        setattr(self, name, shared)
+_shared = ["shared"]
+OPERATORS = [Operator(name, _shared) for name in set(map("operator_{}".format, range(200)))]
+_patches = {}
+def add_patch(owner): _patches[id(owner), repr(owner)] = owner
+add_patch(Operator('name', 'patched'))
+"""
+
+
+def test_native_values_that_differ_by_set_order_and_addresses_are_left_to_the_worker(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "7")
+    files, function = {"site-packages/operators.py": OPERATORS}, "lambda: operators.Operator('a', 5).a"
+    assert evaluate_on_worker(tmp_path, files, "import operators", function) == "5"
+    with pytest.raises(ProgramError, match=r"operators\._patches differs"):
+        evaluate_on_worker(tmp_path, files, "import operators; operators.add_patch(len)", function)
 
 
 def test_warning_filters_are_sent(tmp_path):
@@ -210,6 +251,7 @@ def test_identity_covers_the_changes_but_not_what_each_import_creates_differentl
         compute_identity(tmp_path, "import ipaddress, numpy; ipaddress.ip_network('10.0.0.0/9'); package.get_table()")
         == identity
     )
+    assert compute_identity(tmp_path, "import urllib.request; urllib.request.urlopen('data:,a')") == identity
     assert compute_identity(tmp_path, "package.get('OPTIONS')['limit'] = 5") != identity
     assert compute_identity(tmp_path, "", LIMIT="5") != identity
 

@@ -44,6 +44,7 @@ from partita.udf.variables import (
 
 _CONTROL_SEEDS = (1, 2, 3)
 _CACHE_PATTERN = re.compile(r"(cache|memo)s?_?$", re.IGNORECASE)
+_OPENER_KEY = VariableKey("urllib.request", "_opener")
 
 _Inspection = tuple[Leaves, set[VariableKey]]
 _inspections: dict[tuple[tuple[str, ...], VariableKey], list[_Inspection]] = {}
@@ -97,10 +98,11 @@ def find_changes(
     """
     fresh = baseline.pristine.modules | baseline.configured.modules
     configured_keys = _list_differences(baseline.configured.modules, baseline.pristine.modules)
-    configured_keys = {key for key in configured_keys if not _is_result(key)}
+    configured_keys = {key for key in configured_keys if not _is_result(key) and key != _OPENER_KEY}
     values = list_variables((), changed_keys := _list_differences(program.modules, fresh))
     changed_keys -= {key for key, value in values.items() if is_host_object(value) or _is_import_cache(key, fresh)}
     changed_keys -= {key for key, value in values.items() if type(value) is int and value == os.getpid()}
+    changed_keys -= {_OPENER_KEY} if _OPENER_KEY in changed_keys and _has_default_opener(uses) else set()
     changed_keys -= {key for key in changed_keys if _is_cache(key, uses, is_strict=sends_caches)}
     configured_keys -= {
         key
@@ -150,6 +152,13 @@ def find_changes(
         _sort_keys(initializers.values()),
         registrations,
     )
+
+
+def _has_default_opener(uses: Iterable[Use]) -> bool:
+    """Whether urlopen has created its opener, as it does in each process. No digest covers an opener's TLS context."""
+    module = sys.modules[_OPENER_KEY.module_name]
+    is_installed = any(use.values[-1] is module.install_opener for use in uses)
+    return not is_installed and hash_value(_OPENER_KEY.get_value()) == hash_value(module.build_opener())
 
 
 def _holds_connection(value: object) -> bool:
@@ -249,15 +258,18 @@ def _has_unstable_value(controls: Sequence[Leaves]) -> bool:
 def _is_import_noise(key: VariableKey, leaves: Leaves, controls: Sequence[Leaves], uses: Iterable[Use]) -> bool:
     """Whether only the parts differ that each import creates differently, as an address or the order of a set is.
 
-    Such a value still counts if code may replace it, as with a random seed.
+    Such a value still counts if code may replace it, as with a random seed. An order counts if the program may set it.
     """
     unstable_paths = _list_unequal_paths(*controls)
     paths = _list_unequal_paths(leaves, controls[0]) - unstable_paths
     has_unstable_order = min(unstable_paths, default=0) < 0  # The controls may agree on the order of a small set.
     if any(path >= 0 or not has_unstable_order for path in paths):
         return False
-    has_setter = any(_stores_parameter(item.__code__, key) for item in _list_writers(key))
-    return not (_has_unstable_value(controls) and (has_setter or _is_named(key, uses)))
+    setters = [item for item in _list_writers(key) if _stores_parameter(item.__code__, key)]
+    if _has_unstable_value(controls):
+        return not (setters or _is_named(key, uses))
+    calls_setter = any(use.values[-1] is item for use in uses for item in setters)
+    return not (calls_setter or _is_named(key, (use for use in uses if use.access in ("assign", "modify"))))
 
 
 def _is_named(key: VariableKey, uses: Iterable[Use]) -> bool:

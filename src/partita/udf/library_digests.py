@@ -7,6 +7,7 @@ import abc
 import functools
 import gc
 import marshal
+import operator
 import re
 import sys
 import threading
@@ -29,7 +30,13 @@ from partita.udf.modules import (
     list_loaded_modules,
     list_loaded_packages,
 )
-from partita.udf.process_state import has_process_data, is_process_module, is_resource_class, list_process_names
+from partita.udf.process_state import (
+    has_process_data,
+    is_displayed_value,
+    is_process_module,
+    is_resource_class,
+    list_process_names,
+)
 from partita.udf.variables import (
     CALL_SUFFIX,
     LITERAL_TYPES,
@@ -43,7 +50,7 @@ from partita.udf.variables import (
 )
 
 Leaves = dict[int, int]
-"""The digests of the parts of one variable, by the digest of their path. That of an order has a negative key."""
+"""The digests of the parts of one variable, by the digest of their path. An order or address has a negative key."""
 
 _Tables = dict[int, tuple[int, object]]
 """The digests of large containers by their id, each with the container."""
@@ -73,6 +80,7 @@ _VALUE_MODULES = {"datetime", "decimal", "zoneinfo", "array", "builtins", "numpy
 _LAZY_IMPORT_TYPE: Any = getattr(types, "LazyImportType", None)
 UNRESOLVED = -1
 """The digest of a `lazy import` of Python 3.15 that has not run."""
+_ADDRESS_PATTERN = re.compile(r"(?<= at 0x)[0-9a-f]+")
 _MAX_LABEL_COUNT = 256
 _MIN_TABLE_LENGTH = 10_000
 
@@ -183,21 +191,38 @@ def _is_mutable_data(value: object) -> bool:
 
 
 def hash_leaves(keys: Iterable[VariableKey]) -> dict[VariableKey, Leaves]:
-    """Tells which parts of a variable differ. The order of a container or text is a part of its own."""
+    """Tells which parts of a variable differ. An address, or the order of a container or text, is a part of its own."""
     leaves, process_ids, tables = {}, map_process_objects().keys(), _Tables()
+    keys = list(keys)
+    addresses = set(map(id, gc.get_objects())) if keys else set()
     for key in keys:
         parts = leaves[key] = defaultdict[int, int](int)
         with suppress(Exception, SystemExit):  # The variable may be absent, and an import may raise anything.
-            pending, visited_ids = [(0, key.get_value())], set(process_ids)
-            for path, value in pending:
-                if type(value) in LITERAL_TYPES:
-                    parts[path] += _hash_parts(sorted(value) if type(value) is str else value)
-                    parts[~path] = _hash_parts([parts[~path], value])
-                elif id(value) not in visited_ids:
-                    visited_ids.add(id(value))
-                    items = [*enumerate(_hash_table(value, tables))] or _label_parts(value)
-                    pending += [(_hash_parts([path, label]), item) for label, item in items]
+            literals, objects = _list_literals(key.get_value(), process_ids, tables)
+            for path, value in literals:
+                is_address = type(value) is int and (value in addresses or value in objects)
+                content = sorted(_ADDRESS_PATTERN.sub("", value)) if type(value) is str else value
+                parts[path] += _hash_parts(["address"] if is_address else content)
+                parts[~path] = _hash_parts([parts[~path], value])
     return {key: dict(parts) for key, parts in leaves.items()}
+
+
+def _list_literals(
+    root: object, process_ids: Collection[int], tables: _Tables
+) -> tuple[list[tuple[int, Any]], dict[int, object]]:
+    """Returns the literals that root reaches, each with the digest of its path, and the other objects by their id."""
+    literals, objects, level = [], dict[int, object](), [(0, root)]
+    while level:
+        # Sorted, so that the path of a shared object does not depend on the order of a collection.
+        items, level = sorted(level, key=operator.itemgetter(0)), []
+        for path, value in items:
+            if type(value) in LITERAL_TYPES:
+                literals.append((path, value))
+            elif id(value) not in objects and id(value) not in process_ids:
+                objects[id(value)] = value
+                parts = [*enumerate(_hash_table(value, tables))] or _label_parts(value)
+                level += [(_hash_parts([path, label]), item) for label, item in parts]
+    return literals, objects
 
 
 def _label_parts(value: Any) -> list[tuple[object, object]]:
@@ -217,6 +242,8 @@ def _list_members(module_name: str) -> Iterator[tuple[str, Any]]:
     for name, value in pending:
         cls = type(value)
         if name in omitted_names or not (has_data or callable(value) or "." in name):
+            continue
+        if name == "_" and module_name == "builtins" and is_displayed_value(value):
             continue
         if issubclass(cls, types.ModuleType) and sys.modules.get(f"{module_name}.{name}") is value:
             continue

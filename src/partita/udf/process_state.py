@@ -1,6 +1,7 @@
 """The closed list of installed modules and variables that belong to each process, and are neither compared nor sent."""
 
 import functools
+import sys
 from collections.abc import Collection
 from types import FunctionType, MethodType
 from typing import Any
@@ -43,11 +44,11 @@ _PROCESS_DATA_MODULES = {
 }
 """Their functions and classes are compared. Their data describes the machine, or is a cache."""
 _PROCESS_NAMES = {
-    "builtins": {"_", "input", "exit", "quit", "help", "copyright", "credits", "license", "display", "get_ipython"},
+    "builtins": {"input", "exit", "quit", "help", "copyright", "credits", "license", "display", "get_ipython"},
     "encodings": {"_cache"},
     "_csv": {"_dialects"},  # process_settings.py sends them.
     **{name: {"DefaultContext"} for name in ("decimal", "_decimal")},  # process_settings.py sends it.
-    "urllib.request": {"_opener", "_url_tempfiles"},
+    "urllib.request": {"_url_tempfiles"},
     # IPython registers converters. native_settings.py refuses those of the program.
     **{name: {"adapters", "converters"} for name in ("sqlite3", "sqlite3.dbapi2", "_sqlite3")},
     # These differ between imports. library_changes.py would need further processes to find that out.
@@ -88,6 +89,13 @@ def is_host_object(value: object) -> bool:
     value = value.__func__ if type(value) is MethodType else value
     name = value.__globals__.get("__name__") if type(value) is FunctionType else type(value).__module__
     return _is_within(str(name), _HOST_MODULES)
+
+
+def is_displayed_value(value: object) -> bool:
+    """Whether value, which builtins._ holds, is the last result of an interactive prompt and not a translator."""
+    if type(value) is MethodType:
+        return value.__func__.__module__ != "gettext"
+    return type(value) is not FunctionType or hasattr(sys, "ps1")
 
 
 def has_process_data(module_name: str) -> bool:
