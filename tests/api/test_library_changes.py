@@ -187,6 +187,33 @@ def test_native_values_that_differ_by_set_order_and_addresses_are_left_to_the_wo
         evaluate_on_worker(tmp_path, files, "import operators; operators.add_patch(len)", function)
 
 
+def test_order_on_which_the_first_controls_agree_is_not_part_of_the_identity(tmp_path):
+    source = "import os\nNAMES = ['a', 'b'] if int(os.environ['PYTHONHASHSEED']) < 5 else ['b', 'a']\n"
+    write_files(tmp_path, {"site-packages/names.py": source + "IS_RANDOM = os.environ['PYTHONHASHSEED'] != '0'"})
+    program = "import sys; sys.path.append('site-packages')\nimport names\n"
+    program += "from partita.udf.capture import capture_code\nprint(capture_code(lambda: names).library_variables)"
+    assert run_python("-c", program, cwd=tmp_path, env={"PYTHONHASHSEED": "11"}) == "()"
+
+
+def test_configured_console_is_refused_but_a_progress_bar_is_not(tmp_path):
+    statements = "import rich, rich.progress; list(rich.progress.track(range(2)))"
+    assert evaluate_on_worker(tmp_path / "a", {}, statements, "lambda: rich.get_console().tab_size") == "8"
+    with pytest.raises(ProgramError, match=r"rich\._console|calls hash"):
+        evaluate_on_worker(tmp_path / "b", {}, "import rich; rich.reconfigure(tab_size=2)", "lambda: rich.print('a')")
+
+
+def test_patterns_that_regex_has_compiled_are_not_part_of_the_identity(tmp_path):
+    source = "_named_args = {}\ndef compile(pattern): return _named_args.setdefault(pattern, ())"
+    files = {
+        "site-packages/regex/__init__.py": "from regex._main import compile",
+        "site-packages/regex/_main.py": source,
+    }
+    write_files(tmp_path, files)
+    program = "import sys; sys.path.insert(0, 'site-packages')\nimport regex; regex.compile('a')\n"
+    program += "from partita.udf.capture import capture_code\nprint(capture_code(lambda: regex).library_variables)"
+    assert run_python("-c", program, cwd=tmp_path) == "()"
+
+
 def test_warning_filters_are_sent(tmp_path):
     definitions = """
 import warnings

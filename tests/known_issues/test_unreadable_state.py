@@ -14,8 +14,9 @@ ARRAY = "import numpy; values = numpy.array([None])\n"
     [
         (f"{ARRAY}getattr(values, 'setflags')(write=False)", "memoryview(values).readonly"),
         ("import locale; domain = locale.textdomain('a')", "locale.textdomain(None)"),
+        ("import polars; polars.Config.set_float_precision(1)", "str(polars.Series([1.2345]))"),
     ],
-    ids=["native_method_without_a_name", "native_setter_whose_result_is_kept"],
+    ids=["native_method_without_a_name", "native_setter_whose_result_is_kept", "native_setter_behind_python_code"],
 )
 def test_worker_computes_what_the_program_does(tmp_path, statements, expression):
     definitions = f"{statements}\nexpected = {expression}"

@@ -42,13 +42,15 @@ from partita.udf.variables import (
     list_virtual_subclasses,
 )
 
-_CONTROL_SEEDS = (1, 2, 3)
+_CONTROL_SEEDS = (0, 1, 2, 3)
+_FURTHER_SEEDS = (4, 5, 6, 7, 8, 9)
+"""For an order on which the first controls agree, as they do for every eighth set of two items."""
 _CACHE_PATTERN = re.compile(r"(cache|memo)s?_?$", re.IGNORECASE)
-_OPENER_KEY = VariableKey("urllib.request", "_opener")
+_OPENER_KEY, _CONSOLE_KEY = VariableKey("urllib.request", "_opener"), VariableKey("rich", "_console")
 
 _Inspection = tuple[Leaves, set[VariableKey]]
-_inspections: dict[tuple[tuple[str, ...], VariableKey], list[_Inspection]] = {}
-"""By the modules that the control processes have imported first, and by variable."""
+_inspections: dict[tuple[tuple[str, ...], tuple[int, ...], VariableKey], list[_Inspection]] = {}
+"""By the modules that the control processes have imported first, by their seeds and by variable."""
 
 
 @dataclass(frozen=True)
@@ -98,11 +100,14 @@ def find_changes(
     """
     fresh = baseline.pristine.modules | baseline.configured.modules
     configured_keys = _list_differences(baseline.configured.modules, baseline.pristine.modules)
-    configured_keys = {key for key in configured_keys if not _is_result(key) and key != _OPENER_KEY}
+    configured_keys = {key for key in configured_keys if not _is_result(key) and key not in (_OPENER_KEY, _CONSOLE_KEY)}
     values = list_variables((), changed_keys := _list_differences(program.modules, fresh))
     changed_keys -= {key for key, value in values.items() if is_host_object(value) or _is_import_cache(key, fresh)}
     changed_keys -= {key for key, value in values.items() if type(value) is int and value == os.getpid()}
-    changed_keys -= {_OPENER_KEY} if _OPENER_KEY in changed_keys and _has_default_opener(uses) else set()
+    if _OPENER_KEY in changed_keys and _has_default_opener(uses):
+        changed_keys.remove(_OPENER_KEY)
+    if _CONSOLE_KEY in changed_keys and not _may_use_configured_console(baseline.root_names, uses):
+        changed_keys.remove(_CONSOLE_KEY)
     changed_keys -= {key for key in changed_keys if _is_cache(key, uses, is_strict=sends_caches)}
     configured_keys -= {
         key
@@ -126,11 +131,14 @@ def find_changes(
             initializers = needed
             break
         initializers = {key: item for key, item in initializers.items() if key in equal_keys}
-    results = _inspect_in_controls(baseline.root_names, changed_keys | configured_keys)
+    results = _inspect_in_controls(baseline.root_names, changed_keys | configured_keys, _CONTROL_SEEDS)
     controls = {key: [leaves for leaves, _ in items] for key, items in results.items()}
     configured_keys = {key for key in configured_keys if not _has_unstable_value(controls[key])}
-    keys = changed_keys - configured_keys
-    leaves = hash_leaves(key for key in keys if _is_result(key) or _list_unequal_paths(*controls[key]))
+    leaves = hash_leaves(key for key in changed_keys - configured_keys if _get_digest(fresh, key) != hash_value(None))
+    reordered_keys = [key for key in leaves if _differs_in_stable_order(leaves[key], controls[key])]
+    for key, items in _inspect_in_controls(baseline.root_names, reordered_keys, _FURTHER_SEEDS).items():
+        controls[key] += [item for item, _ in items]
+    leaves = {key: item for key, item in leaves.items() if _is_result(key) or _list_unequal_paths(*controls[key])}
     changed_keys -= {key for key in leaves if _is_import_noise(key, leaves[key], controls[key], uses)}
     # An update in place would also change the variables that keep the object which the program has replaced.
     changed_keys |= {alias for key in changed_keys for alias in results[key][0][1] if alias.module_name in fresh}
@@ -159,6 +167,15 @@ def _has_default_opener(uses: Iterable[Use]) -> bool:
     module = sys.modules[_OPENER_KEY.module_name]
     is_installed = any(use.values[-1] is module.install_opener for use in uses)
     return not is_installed and hash_value(_OPENER_KEY.get_value()) == hash_value(module.build_opener())
+
+
+def _may_use_configured_console(root_names: Collection[str], uses: Iterable[Use]) -> bool:
+    """Otherwise the console of rich serves only the program's terminal. Many packages create it for progress bars."""
+    module = sys.modules[_CONSOLE_KEY.module_name]
+    accessors = module.reconfigure, module.get_console
+    return module.__name__ in root_names and any(
+        item is accessor for use in uses for item in use.values for accessor in accessors
+    )
 
 
 def _holds_connection(value: object) -> bool:
@@ -232,23 +249,27 @@ def _is_import_cache(key: VariableKey, fresh_digests: dict[str, Any]) -> bool:
 
 
 def _inspect_in_controls(
-    root_names: tuple[str, ...], keys: Collection[VariableKey]
+    root_names: tuple[str, ...], keys: Collection[VariableKey], seeds: tuple[int, ...]
 ) -> dict[VariableKey, list[_Inspection]]:
-    """Returns what several fresh processes find for each variable. Each has another hash seed."""
+    """Returns what a fresh process with each of the hash seeds finds for each variable."""
 
     def inspect_in_process(hash_seed: int) -> dict[VariableKey, _Inspection]:
         with ChildProcess(is_silent=True, hash_seed=hash_seed) as process:
             return process.call(inspect_fresh_variables, root_names, new_keys)
 
-    if new_keys := sorted(key for key in keys if (root_names, key) not in _inspections):
-        with ThreadPoolExecutor() as pool:
-            results = list(pool.map(inspect_in_process, _CONTROL_SEEDS))
-        _inspections.update({(root_names, key): [result[key] for result in results] for key in new_keys})
-    return {key: _inspections[root_names, key] for key in keys}
+    if new_keys := sorted(key for key in keys if (root_names, seeds, key) not in _inspections):
+        with ThreadPoolExecutor(len(_CONTROL_SEEDS)) as pool:
+            results = list(pool.map(inspect_in_process, seeds))
+        _inspections.update({(root_names, seeds, key): [result[key] for result in results] for key in new_keys})
+    return {key: _inspections[root_names, seeds, key] for key in keys}
 
 
 def _list_unequal_paths(first: Leaves, *others: Leaves) -> set[int]:
     return {path for other in others for path, _ in first.items() ^ other.items()}
+
+
+def _differs_in_stable_order(leaves: Leaves, controls: Sequence[Leaves]) -> bool:
+    return not _list_unequal_paths(*controls) and max(_list_unequal_paths(leaves, controls[0]), default=0) < 0
 
 
 def _has_unstable_value(controls: Sequence[Leaves]) -> bool:

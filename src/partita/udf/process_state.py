@@ -29,7 +29,7 @@ _HOST_MODULES = (
 _PROCESS_MODULES = (
     *_RESOURCE_MODULES,
     *_HOST_MODULES,
-    *("faulthandler", "filelock", "rich", "zoneinfo._zoneinfo"),
+    *("faulthandler", "filelock", "zoneinfo._zoneinfo"),
     *("sys", "site", "signal", "threading", "_thread", "atexit", "weakref", "typing", "partita", "cloudpickle"),
     *("importlib", "_frozen_importlib", "_frozen_importlib_external", "zipimport", "pkgutil", "runpy", "ctypes"),
     *("warnings", "_warnings", "_py_warnings", "traceback", "linecache", "inspect", "pdb", "bdb", "getpass", "pydoc"),
@@ -75,13 +75,15 @@ _PROCESS_NAMES = {
     "scipy.special._support_alternative_backends": {"_needs_betainc", "_special_funcs"},
     "sklearn.linear_model._logistic": {"LogisticRegression._parameter_constraints"},
     # Caches whose content depends on the process.
+    **{f"regex.{name}": {"_locale_sensitive", "_named_args"} for name in ("_main", "regex")},
     "scipy.sparse._sputils": {"_upcast_memo"},
     "sklearn.utils._openmp_helpers": {"_CPU_COUNTS"},
 }
 
 
 def is_process_module(name: str) -> bool:
-    return _is_within(name, _PROCESS_MODULES)
+    """The top level of rich is compared, because it holds the console that a program can configure."""
+    return _is_within(name, _PROCESS_MODULES) or name.startswith("rich.")
 
 
 def is_host_object(value: object) -> bool:
