@@ -34,7 +34,7 @@ The search for uses (`find_settings`) is deleted. `program_changes.py` remains f
 | Kind | Example | Treatment |
 |---|---|---|
 | A process's own state | `sys`, `logging`, pools, IPython's `builtins.runfile` | The closed list in `process_state.py` |
-| What each import creates differently | The order of `list(set)`, a start time, a table by `id()` | Three more processes with other hash seeds show the unstable parts of a variable, and only its other parts count. A value that a setter or a statement can replace, such as a random seed, is still sent. |
+| What each import creates differently | The order of `list(set)`, a start time, a table by `id()` | Four more processes with different hash seeds show the unstable parts of a variable, and only its other parts count. Six more examine an order on which they agree. A value that a setter or a statement can replace, such as a random seed, is still sent. |
 | Initialization on first use | `_is_ready = True`, py3langid's model | Workers call the initializer, if a new process then has an equal variable. A copied flag would skip its native calls. If only getters read the variable, it is left to them and is not part of the identity. |
 | A client that is created on first use | `huggingface_hub`'s, after a download | The worker's own, if it holds a socket or TLS context, and only a function without parameters creates it |
 | A cache | `numpy.finfo._finfo_cache`, `ipaddress._netmask_cache` | Omitted if the program does not name it, only getters fill it, and it is named `*cache` or cannot be pickled. A function that is refused with other variables named `*cache` is tried without them. |

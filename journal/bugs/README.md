@@ -161,6 +161,8 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A statement saw the names of later statements](bug-later-name-changes-statement.md)
 - [A subquery's `ORDER BY` did not pass `unnest` in `FROM`](bug-lateral-unnest-loses-order.md)
 - [A module that a function imports in its body lacked its files](bug-lazy-import-omits-files.md)
+- [Differences between imports refused functions that use PyTorch](bug-library-import-differences.md)
+- [The comparison of packages omitted some settings (partly open)](bug-library-setting-omitted.md)
 - [The comparison of packages refused ordinary programs](bug-library-state-refusals.md)
 - [An overwrite never ended if its output became a symbolic link loop](bug-link-loop-blocks-overwrite.md)
 - [A list result was converted under an inferred type](bug-list-result-type-inferred.md)

@@ -214,6 +214,15 @@ def test_patterns_that_regex_has_compiled_are_not_part_of_the_identity(tmp_path)
     assert run_python("-c", program, cwd=tmp_path) == "()"
 
 
+def test_native_value_that_an_import_registers_is_created_by_the_same_import(tmp_path):
+    files = {
+        "site-packages/engine/__init__.py": "HASHES = []\ndef load_plugin(): __import__('engine.' + 'plugin'.lower())",
+        "site-packages/engine/plugin.py": "import engine, hashlib\nengine.HASHES.append(hashlib.md5(b'a'))",
+    }
+    function = "lambda: [item.hexdigest()[:4] for item in engine.HASHES]"
+    assert evaluate_on_worker(tmp_path, files, "import engine; engine.load_plugin()", function) == "['0cc1']"
+
+
 def test_warning_filters_are_sent(tmp_path):
     definitions = """
 import warnings

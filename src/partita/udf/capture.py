@@ -26,7 +26,7 @@ from partita.udf.dependencies import Dependencies, hash_source, list_modules_in_
 from partita.udf.fresh_process import CACHE_SUBJECT, Comparison, OpenedFiles
 from partita.udf.library_changes import Baseline, LibraryChanges, find_changes, is_cache_name
 from partita.udf.library_digests import LibraryDigests, hash_loaded_modules, list_compared_modules
-from partita.udf.modules import get_importable_name, list_loaded_modules
+from partita.udf.modules import get_importable_name, is_library_module, list_loaded_modules
 from partita.udf.native_files import hash_environment, hash_file
 from partita.udf.native_settings import (
     check_native_settings,
@@ -91,6 +91,10 @@ class _UnsentCacheError(Exception):
     """The function was refused with the caches of installed modules, which workers can fill themselves."""
 
 
+class _UnpicklableVariableError(UsageError):
+    """A changed variable of a package cannot be sent. The program's further imports may reproduce it on workers."""
+
+
 _verified_imports: OrderedDict[str, _FreshImport] = OrderedDict()
 """By the digest of the program's state. Each action of a session captures its functions again."""
 _baselines: OrderedDict[str, Baseline] = OrderedDict()
@@ -110,21 +114,29 @@ def capture_code(function: object, file_paths: Sequence[Path] = ()) -> CapturedC
         raise UsageError(f"the function cannot be sent to workers: {error}") from error
 
 
-def _capture_code(function: object, root_names: set[str], process: ChildProcess, *, sends_caches: bool) -> CapturedCode:
-    dependencies = Dependencies(function, root_names, LibraryChanges())
+def _capture_code(
+    function: object,
+    root_names: set[str],
+    process: ChildProcess,
+    imported_names: tuple[str, ...] = (),
+    *,
+    sends_caches: bool,
+) -> CapturedCode:
+    """imported_names are those of LibraryChanges."""
+    dependencies = Dependencies(function, root_names, LibraryChanges(imported_names=imported_names))
     if subclass_modules := _list_subclass_modules(dependencies):
-        dependencies = Dependencies(function, root_names := root_names | subclass_modules, LibraryChanges())
+        dependencies = Dependencies(function, root_names := root_names | subclass_modules, dependencies.changes)
     state_digest, program, fresh = _check_state(dependencies), LibraryDigests(), None
     if (baseline := _baselines.get(state_digest)) is None:
         baseline = Baseline(dependencies.list_installed_modules(), dependencies.list_packages())
         with ThreadPoolExecutor() as pool:
             pristine_import = pool.submit(baseline.hash_pristine_modules, baseline.package_names)
             dependencies, fresh = _import_in_process(function, root_names, dependencies, process)
-            imported_names = baseline.package_names | fresh.package_names
+            compared_names = baseline.package_names | fresh.package_names
             if has_modules := bool(dependencies.build_tree().loaded_names):
-                step = functools.partial(hash_loaded_modules, list_compared_modules(), imported_names)
+                step = functools.partial(hash_loaded_modules, list_compared_modules(), compared_names)
                 hashing = pool.submit(_call_step, process, "reading its packages", step)
-            program.add_modules(list_compared_modules(imported_names))
+            program.add_modules(list_compared_modules(compared_names))
             baseline.configured = hashing.result() if has_modules else baseline.configured
             pristine_import.result()
         baseline.package_names |= fresh.package_names | dependencies.list_packages()
@@ -138,6 +150,7 @@ def _capture_code(function: object, root_names: set[str], process: ChildProcess,
             descriptions = dependencies.function, *dependencies.descriptions.values()
             objects = [item for description in descriptions for item in description.objects]
             changes = find_changes(baseline, program, dependencies.uses.other_uses, objects, sends_caches=sends_caches)
+            changes = dataclasses.replace(changes, imported_names=imported_names)
             if changes != dependencies.changes:
                 process.stop()
                 state_digest = _check_state(dependencies := Dependencies(function, root_names, changes))
@@ -148,6 +161,11 @@ def _capture_code(function: object, root_names: set[str], process: ChildProcess,
         is_verified = fresh is _verified_imports.get(state_digest)
         captured = _build_code(function, dependencies, fresh, None if is_verified else process)
     except UsageError as error:
+        if isinstance(error, _UnpicklableVariableError) and not imported_names:
+            names = tuple(filter(is_library_module, list_compared_modules(new_names)))
+            if set(names) - set(baseline.root_names):
+                process.stop()
+                return _capture_code(function, root_names, process, names, sends_caches=sends_caches)
         if sends_caches and any(map(is_cache_name, changes.changed_keys)):
             raise _UnsentCacheError from error
         raise
@@ -295,7 +313,8 @@ def _build_code(
     external_names = {name for name in dependencies.external_names if name.partition(".")[0] not in tree.modules}
     versions = find_package_versions(external_names)
     context = sources, sorted(files), tree.environment, tree.initializers, deleted_keys, sorted(references, key=str)
-    digest = _hash_state(dependencies, hashed_keys, repr((context, fresh.lazy_digests, hash_builds(versions))))
+    packages = hash_builds(versions), sorted(dependencies.changes.imported_names)
+    digest = _hash_state(dependencies, hashed_keys, repr((context, fresh.lazy_digests, packages)))
     sent_keys = sorted(hashed_keys & dependencies.descriptions.keys() & {*updates, *bundle.configured_keys})
     return CapturedCode(
         code,
@@ -380,7 +399,8 @@ def _build_bundle(
             if subject in dependencies.installed_keys
             else "Create connections, locks and models in a functools.cache loader."
         )
-        raise UsageError(f"{cause}. {remedy}") from error
+        is_package_state = subject and is_library_module(subject.module_name) and not is_cache_name(subject)
+        raise (_UnpicklableVariableError if is_package_state else UsageError)(f"{cause}. {remedy}") from error
     class_ids = {id(item) for item in dependencies.function.objects if isinstance(item, type)} - references.keys()
     bundle = Bundle(
         tree,

@@ -92,8 +92,9 @@ class Dependencies:
         )
 
     def list_installed_modules(self) -> tuple[str, ...]:
-        """Returns those that the function's code names and that the program has imported, in that order."""
+        """Returns the imported ones that the function's code or self.changes names, in the order of their imports."""
         names = {name for name in self.external_names if name.partition(".")[0] != "partita"}
+        names.update(self.changes.imported_names)
         return tuple(name for name in list_loaded_modules("installed") if name in names)
 
     def list_lazy_modules(self) -> list[str]:

@@ -63,6 +63,8 @@ class LibraryChanges:
     """The functions without parameters that have set a flag or loaded a model on first use. Workers call them too."""
     registrations: tuple[tuple[type, type], ...] = ()
     """Abstract classes, each with a virtual subclass."""
+    imported_names: tuple[str, ...] = ()
+    """Further installed modules for workers to import, because they register values that cannot be pickled."""
 
 
 @dataclass
