@@ -25,7 +25,8 @@ A study (by a model) built each option on 0.7.0, and ran 12 reproductions and 10
 2. A second new process does the same without the program's modules, beside the one that imports them.
 3. `library_changes.py` sends what differs between the program and the import, through the existing pickle and comparison. What
    differs between the two processes is a local module's own configuration: it joins the identity, and workers check it.
-4. A variable that cannot be pickled refuses the function.
+4. If a package's variable cannot be pickled, the comparison is repeated with all the modules that the program has imported from
+   those packages, which workers then import too. If it still differs, the function is refused.
 
 The search for uses (`find_settings`) is deleted. `program_changes.py` remains for native state, and as a reason to send more.
 
@@ -74,7 +75,11 @@ NumPy, SciPy and pandas. With any other difference, they and a second import abo
 against 7.9 s for a module that fits a logistic regression at import, before its variables were listed.
 
 Programs with trial calls of scikit-learn, LightGBM, pandas, Polars, Matplotlib, spaCy, NLTK, tldextract, jieba, langdetect, py3langid,
-lxml, Beautiful Soup and pydantic gave their own results. PyTorch was not tried.
+lxml, Beautiful Soup and pydantic gave their own results.
+
+With PyTorch, a capture took 19 s on a busy machine, and 21 s with a cached loader of a transformers model. After a trial call of that
+loader it took 94 s, because the call imports and changes dozens of registries. Those of PyTorch's compiler hold native objects whose
+caches a call fills, so `process_state.py` lists them.
 
 ## What remains
 

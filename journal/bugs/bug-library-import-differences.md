@@ -9,6 +9,7 @@ by `id()` looked like a random seed with a setter. Three hash seeds agreed on th
 are not named as caches.
 
 **Fix.** A shared part has its lowest path, and an address counts as an order does. Six more seeds examine an order on which the
-first four agree. `process_state.py` lists the caches of regex.
+first four agree. `process_state.py` lists the caches of regex, and the registries of PyTorch's compiler, which refused a
+trial call of a transformers model. Repeating the program's imports on workers did not suffice for those.
 
 **Tests.** `tests/api/test_library_changes.py`.

@@ -36,8 +36,10 @@ _PROCESS_MODULES = (
     *("doctest", "unittest", "readline", "rlcompleter", "webbrowser", "this", "antigravity", "distutils"),
     *("numpy.f2py", "joblib.executor", "joblib._multiprocessing_helpers", "psutil", "torch.cuda", "torch.distributed"),
     *("matplotlib._pylab_helpers", "matplotlib.pyplot", "matplotlib.backends", "pandas.plotting"),
+    *(f"torch.{name}" for name in ("_library.simple_registry", "_decomp", "_refs", "_meta_registrations", "_dynamo")),
+    *(f"torch.{name}" for name in ("_subclasses", "_higher_order_ops", "nn.utils._expanded_weights")),
 )
-"""Processes, devices, imports, diagnostics and open figures. process_settings.py sends the settings among them."""
+"""Processes, devices, imports, diagnostics, compilers and open figures. process_settings.py sends their settings."""
 _PROCESS_DATA_MODULES = {
     *("os", "posix", "tempfile", "random", "time", "platform", "sysconfig", "uuid", "_ctypes", "gc", "tokenize"),
     *("re", "copy", "copyreg", "pickle", "_strptime"),
