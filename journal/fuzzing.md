@@ -148,3 +148,15 @@ transitive filters, was wrong: disabling all 47 optimizers changed nothing. To u
 the projections that define a correlated column, even through `LIMIT`. The mark of a range search is defined by 32
 projections that each read the previous one twice. A volatile term did not stop the inlining; a union with an empty branch
 does, so the printer puts one below every `EXISTS`.
+
+## Tables, anchors and variables, at commit e29708c9
+
+`python -m tests.fuzz.campaign 2500 --generator NAME --first-seed 300000` gave no wrong row:
+
+```
+orders: 2.53 CPU seconds per query, {'matched': 2459, 'refused': 4, 'refused_if_large': 37}
+variables: 2.38 CPU seconds per query, {'matched': 2379, 'refused': 81, 'refused_if_large': 38, 'failed': 2}
+anchors: 1.60 CPU seconds per query, {'matched': 2471, 'refused_if_large': 29}
+```
+
+Both failed jobs (`variables`, seeds 301059 and 301335) met an invalid cast of a variable that DuckDB did not raise.

@@ -9,6 +9,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [map_batches committed NULL for names that differ only in case](bug-batch-schema-case-variants.md)
 - [A yes/no column was taken for country codes](bug-boolean-named-like-a-code.md)
 - [A published job ended as unknown on full storage](bug-cache-timeout-on-full-storage.md)
+- [A cancellation in an older backup missed a later ticket](bug-cancel-missed-later-ticket.md)
 - [A job could not be cancelled on a full MooseFS](bug-cancel-on-full-moosefs.md)
 - [A finished local job blocked its output path](bug-cancelled-local-job-blocks-path.md)
 - [Columns whose names differ only in case were swapped](bug-case-variant-columns.md)
@@ -92,6 +93,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Jobs opened partitions that their filter excludes](bug-excluded-partitions-opened.md)
 - [An executor gave one job the model, class or function of another](bug-executor-serves-two-jobs.md)
 - [A command exited with 2 instead of 5 during a remount](bug-exit-code-during-remount.md)
+- [A module that only workers can import hides its files (open)](bug-failed-lazy-import-is-stale.md)
 - [A submission did not return after a plot](bug-figure-blocks-submission.md)
 - [A function's thread could not open the function's files](bug-file-path-in-thread.md)
 - [An update of an absent output had no precondition](bug-first-in-place-update.md)
@@ -108,6 +110,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [The second retry with a generated job id published an unknown job again](bug-generated-id-unknown-outcome.md)
 - [A generator took a `.gz` file of 0 bytes for one without rows](bug-generator-accepts-empty-archive.md)
 - [The generator of `read_files` lacked the decimal context](bug-generator-decimal-context.md)
+- [A refresh reused results after a module's glob had changed](bug-glob-at-import-is-stale.md)
 - [A glob omitted the target of an earlier COPY](bug-glob-covers-earlier-copy.md)
 - [A glob omitted an output that is named like a file](bug-glob-omits-output.md)
 - [Another program's glob omitted an output during `--overwrite`](bug-glob-omits-replaced-output.md)
@@ -156,6 +159,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A job ran out of memory although an idle worker had enough](bug-larger-worker-never-tried.md)
 - [A paused cleanup removed the directory of a new job](bug-late-cleanup.md)
 - [The modification time of a committed file changed](bug-late-modification-time.md)
+- [A delayed guard file reached a table that was created again](bug-late-s3-guards.md)
 - [Requests of an ended job changed a new table in S3](bug-late-s3-requests.md)
 - [A task committed the rows of an input that was being overwritten](bug-late-write-report.md)
 - [A statement saw the names of later statements](bug-later-name-changes-statement.md)
@@ -205,6 +209,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Assignments to a module's attributes were lost, and new subclasses were not listed](bug-module-attributes-and-new-subclasses.md)
 - [A local module and its functions had separate global variables](bug-module-globals-split.md)
 - [Two limits that remain: MooseFS's defaults, and readers that skip invalid files](bug-moosefs-durability-and-staged-files.md)
+- [A MooseFS snapshot kept a ticket valid](bug-moosefs-snapshot-revived-job.md)
 - [A valid CSV file of multi-line text was called unusable](bug-multiline-csv.md)
 - [A named tuple's fields were swapped, and two valid functions failed](bug-named-tuple-and-row-errors.md)
 - [A named tuple whose method named an instance failed to load](bug-named-tuple-constant.md)
@@ -293,6 +298,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A retry ignored its options, or failed on a private output](bug-retry-ignores-options.md)
 - [The retry of a failed job kept the old value of a variable](bug-retry-keeps-stale-variable.md)
 - [The check of unnamed retries refused ordinary jobs, and missed three retries](bug-retry-refusals-and-gaps.md)
+- [A repeated command was refused after `work-ID` was emptied](bug-retry-refused-without-job-directory.md)
 - [A retry was refused after its mount had been missing for one call](bug-retry-refused-without-mount.md)
 - [A repeated command committed a cancelled job after a restore](bug-retry-resumed-cancelled-job.md)
 - [A rewrite committed over a damaged log, whose repair then doubled the rows](bug-rewrite-over-damaged-log.md)
@@ -301,6 +307,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A chain of self-joins crashed the planner](bug-row-estimate-overflow.md)
 - [A grouped CTE that was read under `NOT IN` was refused](bug-row-id-exposes-fetched-key.md)
 - [A running job read two contents of one file](bug-running-job-mixes-contents.md)
+- [An S3 commit on full storage stalled, or omitted its mark](bug-s3-commit-on-full-storage.md)
 - [A table's first version in S3 committed without its files](bug-s3-first-version-without-files.md)
 - [An S3 directory with a marker object was read as one empty file](bug-s3-marker-hides-directory.md)
 - [A driver exited if it loaded a job during an S3 outage](bug-s3-outage-ended-driver.md)
@@ -308,6 +315,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A table could not be written over HTTPS with a private CA](bug-s3-private-ca.md)
 - [`resume` of an unknown S3 commit was unknown again](bug-s3-resume-stayed-unknown.md)
 - [A table was committed at the URL of an existing object](bug-s3-table-below-object.md)
+- [botocore refused variables that obstore accepts](bug-s3-variables-refused-by-botocore.md)
 - [A timeout of the planner's sample changed the shuffle of shards](bug-sample-changes-shuffle.md)
 - [A sample gave its rows the random values of other rows](bug-sample-random-values.md)
 - [Planning did not end on a costly sampled expression](bug-sampled-similarity.md)
