@@ -21,8 +21,7 @@ An OPTION goes to `partita run`, except these:
                          run N variants of the job, submitted SECONDS apart
     outputs=N            write those N variants from one job, which decodes the input once
     FAULT@START[-END]    in seconds: `freeze` stops one chunkserver, `slow` stops it for nine tenths of the time,
-                         `pause` stops a quarter of the workers, and `kill` kills the driver,
-                         which has a standby, and a tenth of the workers
+                         and `pause` stops and `kill` kills a quarter of the workers and the driver, which has a standby
 """
 
 import argparse
@@ -37,6 +36,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -45,6 +45,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import psutil
 
 from benchmarks import distributed_crawl
 from benchmarks.barrier import Barrier
@@ -63,6 +64,7 @@ OUTPUT_SHARE = 0.625
 MAX_DIGEST_NODE_COUNT = 32
 MAX_LISTING_NODE_COUNT = 24
 EXECUTOR_START_SECONDS = 2
+NODE_FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 REPORT_FIELDS = ("state", "error", "table", "cpu_seconds")
 """Printed beside the report's integers."""
 
@@ -125,11 +127,13 @@ class Run:
             self.gather_values()
             if self.trace:
                 self.trace.start_sampling()
+            started_at = time.time()
             with record_usage(self.args.interface, self._list_processes()) as usage:
                 fault_thread = threading.Thread(target=self._inject_fault)
                 fault_thread.start()
                 result = run_workload() if self.is_client or self.version == "copy" else {}
                 self.gather_values()
+            result |= next(iter(self.gather_values(self._count_changes(started_at))), {})
             fault_thread.join()
             if self.request_rate:
                 self.args.rate_file.unlink()
@@ -156,6 +160,16 @@ class Run:
         if traces := self.gather_values(trace.collect_records() | node):
             path = self.args.trace_directory / f"{self.job_ids[0]}.json.gz"
             path.write_bytes(gzip.compress(json.dumps(traces).encode(), 3))
+
+    def _count_changes(self, started_at: float) -> dict[str, Any] | None:
+        """Counts the metadata changes that the master has logged, by operation and by second."""
+        if self.args.role != "master" or not self.args.moosefs_state:
+            return None
+        changes = [item for item in MooseFs(self.args.moosefs_state).read_changes() if item[0] >= int(started_at)]
+        return {
+            "changes": dict(Counter(operation for _, operation in changes).most_common()),
+            "changes_by_second": np.bincount([at - int(started_at) for at, _ in changes] or [0]).tolist(),
+        }
 
     def _list_processes(self) -> dict[str, list[int]]:
         """Returns the ids of this node's MooseFS processes and of its driver or worker."""
@@ -231,12 +245,9 @@ class Run:
             return
         start_seconds, *end_seconds = map(float, self.fault_period.split("-"))
         time.sleep(start_seconds)
-        if self.fault == "kill":
-            if self.node is not None and self.args.index % 10 == 0:
-                os.killpg(self.node.pid, signal.SIGKILL)
-        elif self.fault == "pause":
-            if self.is_compute and self.args.index % 4 == 0:
-                os.killpg(self.node.pid, signal.SIGSTOP)
+        if self.fault in NODE_FAULT_SIGNALS:
+            if self.node is not None and self.args.index % 4 == 0:
+                signal_process_tree(self.node.pid, NODE_FAULT_SIGNALS[self.fault])
         elif self.is_client:
             time.sleep(end_seconds[0] - start_seconds - 3)
             job, workers = self._read_status(self.job_ids[0]), self._read_status().get("workers", ())
@@ -380,8 +391,18 @@ def run_process(command: Sequence[str], pipe: int | None = None) -> Iterator[sub
         try:
             yield process
         finally:
+            signal_process_tree(process.pid, signal.SIGKILL)
             with suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
+
+
+def signal_process_tree(process_id: int, signal_number: int) -> None:
+    """Includes descendants in other process groups, as the failure of a machine does."""
+    with suppress(psutil.NoSuchProcess):
+        root = psutil.Process(process_id)
+        for process in [root, *root.children(recursive=True)]:
+            with suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
 
 
 def wait_for_line(process: subprocess.Popen[str], expected_line: str) -> bool:

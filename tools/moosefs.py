@@ -235,6 +235,11 @@ class MooseFs:
             counts.update(dict(zip(OPERATION_NAMES, map(int, row[-len(OPERATION_NAMES) :]), strict=True)))
         return dict(counts)
 
+    def read_changes(self) -> list[tuple[int, str]]:
+        """Returns the Unix time and the operation of each line in the change logs of this host's master."""
+        text = "".join(path.read_text("latin-1") for path in self.state_directory.glob("master/changelog.*.mfs"))
+        return [(int(at), operation) for at, operation in re.findall(r"^\d+: (\d+)\|(\w+)", text, re.MULTILINE)]
+
     def read_byte_counts(self) -> dict[str, int]:
         """Returns the chunkservers' disk traffic over the last day, including replicas.
 
