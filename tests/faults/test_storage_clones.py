@@ -1,6 +1,7 @@
 """No node or client of a copy or clone of a storage directory uses the original's driver."""
 
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -41,6 +42,25 @@ def test_worker_of_a_clone_leaves_the_original_driver_after_an_outage(cluster: C
     clone.start_worker().wait_for_log("joined the driver")
     moved_directory.rename(scratch_directory)
     cluster.drivers[0].wait_for_log("worker left")
+
+
+def test_worker_joins_a_successor_before_its_proof_and_leaves_if_that_fails(cluster: Cluster, tmp_path: Path) -> None:
+    (mount := tmp_path / "mount").symlink_to(cluster.storage.directory)
+    driver, worker = cluster.start_driver(), cluster.start_worker(storage=mount)
+    cluster.wait_for_workers(1)
+    worker.pause()
+    driver.kill()
+    successor = cluster.start_driver()
+    successor.wait_for_log("became the active driver")
+    ignore_temporary_files = shutil.ignore_patterns("*.tmp")
+    mount.unlink()
+    mount.symlink_to(shutil.copytree(cluster.storage.directory, tmp_path / "copy", ignore=ignore_temporary_files))
+    worker.resume()
+
+    successor.wait_for_log("worker left")
+    assert "serves another storage directory" in worker.wait_for_log("no connection to the driver", 2)[-1]["reason"]
+    time.sleep(1)
+    assert len(successor.read_log("worker joined")) == 1
 
 
 def test_driver_of_a_clone_takes_over_beside_the_original(cluster: Cluster, clone: Cluster, job: FaultJob) -> None:

@@ -109,7 +109,8 @@ WorkerMessage = Heartbeat | AttemptReport | AssignmentsReturned | DrainNotice | 
 
 
 class HeartbeatReply(Record, frozen=True, tag=True):
-    pass
+    worker_count: int = 0
+    """Those that are connected to the scheduler. It is 0 in a keepalive."""
 
 
 class StartOrder(Record, frozen=True, tag=True):

@@ -1,6 +1,7 @@
 """Judges the health of a node's mount by storage calls that run in threads."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -13,6 +14,16 @@ from partita.storage.interface import Storage
 _WRITE_TIMEOUT_SECONDS = 20.0
 """MooseFS stalls writes for up to 10 s when one chunkserver fails, which is no fault of this node."""
 _WRITE_CHECK_SECONDS = 3.0
+_WORKERS_PER_CHECK = 12
+_MAX_CHECKS_PER_PROBE = 10
+
+
+def count_checks_per_probe(worker_count: int) -> int:
+    """Returns for how many consecutive checks of watch_writes an attempt must be idle before its worker probes.
+
+    On saturated storage the attempts of all workers are idle, and each probe adds seven changes of metadata.
+    """
+    return min(math.ceil(worker_count / _WORKERS_PER_CHECK), _MAX_CHECKS_PER_PROBE)
 
 
 class TimedCall:

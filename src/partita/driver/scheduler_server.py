@@ -44,6 +44,7 @@ class SchedulerServer:
         self._driver = driver
         self._engine_version = engine_version
         self._selector = selector
+        self._worker_count = 0
 
     async def serve_passed_channel(self, channel: Channel) -> None:
         """The driver has authenticated the peer, which awaits the reply to its SchedulerHello."""
@@ -59,7 +60,11 @@ class SchedulerServer:
         channel.send_message(messages.HelloAccepted())
         if isinstance(hello, messages.WorkerHello):
             self._selector.worker_turns[channel.descriptor] = 0
-            await self._serve_worker(channel, hello)
+            self._worker_count += 1
+            try:
+                await self._serve_worker(channel, hello)
+            finally:
+                self._worker_count -= 1
         else:
             await self._serve_client(channel)
 
@@ -85,7 +90,7 @@ class SchedulerServer:
         while not channel.is_closed:
             batch = await channel.receive_messages(_WORKER_DECODER, _MAX_TURN_MESSAGE_COUNT)
             if time.monotonic() - channel.sent_at > messages.HEARTBEAT_SECONDS / 2:
-                channel.send_message(messages.HeartbeatReply())
+                channel.send_message(messages.HeartbeatReply(self._worker_count))
             waiting_count = self._driver.count_waiting_workers()
             if calls := [
                 partial(self._handle_worker_message, worker_id, channel, message)

@@ -80,6 +80,8 @@ class _RunningAttempt:
     oom_kill_count: int | None = field(default_factory=_try_read_oom_kill_count)
     progress: float = 0.0
     checked_cpu_seconds: float = -math.inf
+    idle_check_count: int = 0
+    """The latest consecutive calls of check_storage_suspect that found it idle."""
 
     def has_oom_killer_run(self) -> bool:
         count = _try_read_oom_kill_count()
@@ -88,6 +90,9 @@ class _RunningAttempt:
 
 class ExecutorPool:
     """Every attempt that is started ends in exactly one call of report_attempt, which may start the next."""
+
+    checks_per_probe = 1
+    """See count_checks_per_probe."""
 
     def __init__(
         self,
@@ -143,11 +148,13 @@ class ExecutorPool:
         return {attempt_id: stall for attempt_id, stall in stalls.items() if stall}
 
     def check_storage_suspect(self) -> bool:
-        """Returns whether, since the previous call, an attempt has failed on storage or has used almost no CPU."""
+        """Returns whether an attempt has failed on storage, or used almost no CPU for checks_per_probe calls."""
         is_suspect, self._has_storage_failed = self._has_storage_failed, False
         for executor, running in self._running.items():
             cpu_seconds = executor.read_cpu_seconds()
-            is_suspect |= cpu_seconds - running.checked_cpu_seconds < _BLOCKED_CPU_SECONDS
+            is_idle = cpu_seconds - running.checked_cpu_seconds < _BLOCKED_CPU_SECONDS
+            running.idle_check_count = running.idle_check_count + 1 if is_idle else 0
+            is_suspect |= is_idle and running.idle_check_count % self.checks_per_probe == 0
             running.checked_cpu_seconds = cpu_seconds
         return is_suspect
 

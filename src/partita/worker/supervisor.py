@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 import socket
 import time
 from collections.abc import Iterable
@@ -22,6 +23,7 @@ from partita.control.messages import (
     DriverMessage,
     EnvironmentNotice,
     Heartbeat,
+    HeartbeatReply,
     LeaseNotice,
     MoveOrder,
     PrefetchOrder,
@@ -41,6 +43,7 @@ from partita.control.process import (
     run_in_thread,
     run_until_first_exits,
 )
+from partita.control.storage_health import count_checks_per_probe
 from partita.model.errors import StorageUnavailableError
 from partita.model.job import EpochRecord
 from partita.model.requirements import Environment
@@ -258,7 +261,9 @@ class Supervisor:
         is_failure_logged, reached_at = False, None  # Until the driver answers, a failure is not the scheduler's.
         while self._is_needed(link):
             try:
-                await self._request_storage_proof(epoch)
+                # After a takeover the proof follows the hello, because all workers would create their nonces at once.
+                if self._proven_epoch is None or epoch.epoch <= self._proven_epoch.epoch:
+                    await self._request_storage_proof(epoch)
                 with contextlib.closing(await connect_channel(epoch.host, epoch.port, self._monitor.secret)) as channel:
                     reached_at = reached_at or time.monotonic()
                     await self._join_scheduler(link, channel)
@@ -291,17 +296,18 @@ class Supervisor:
             self._proven_epoch = epoch
 
     async def _retry_storage_proof(self, epoch: EpochRecord) -> None:
-        """Raises OtherStorageError if a storage outage has hidden that the driver serves another directory.
+        """Raises OtherStorageError if the driver, which the worker has joined unproven, serves another directory.
 
         The interval grows, because each try can leave a thread blocked on a mount.
         """
-        interval_seconds = HEARTBEAT_SECONDS
+        interval_seconds = HEARTBEAT_SECONDS * random.uniform(1, self._pool.checks_per_probe)
         while True:
             await asyncio.sleep(interval_seconds)
             interval_seconds = min(2 * interval_seconds, _MAX_PROOF_INTERVAL_SECONDS)
             try:
                 await self._request_storage_proof(epoch)
             except OtherStorageError:
+                self._proven_epoch = None
                 raise
             except CHANNEL_ERRORS:  # The driver may only be busy.
                 pass
@@ -373,7 +379,9 @@ class Supervisor:
             message = await channel.receive_message(_MESSAGE_DECODER)
             link.last_contact_at = time.monotonic()
             link.start_order_count += isinstance(message, StartOrder)
-            if isinstance(message, StopOrder):
+            if isinstance(message, HeartbeatReply) and message.worker_count:
+                self._pool.checks_per_probe = count_checks_per_probe(message.worker_count)
+            elif isinstance(message, StopOrder):
                 self._pool.abort_attempt(message.attempt_id, "the driver stopped the attempt")
             elif isinstance(message, PrefixOrder):
                 self._pool.request_prefix(message.attempt_id)
