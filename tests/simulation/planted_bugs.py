@@ -97,8 +97,7 @@ def publish_despite_lost_decision() -> Patch:
     def commit_decision(original, store, history, decision):
         result = original(store, history, decision)
         if hasattr(decision, "commit_id") and decision not in result.decisions:
-            with mock.patch.object(publish, "check_ticket"):  # A client that revokes the ticket first masks the bug.
-                DirectoryPublisher(store, store.read_spec(), JobHistory((decision,))).publish()
+            DirectoryPublisher(store, store.read_spec(), JobHistory((decision,))).publish()
         return result
 
     return _wrap(JobStore, "commit_decision", commit_decision)

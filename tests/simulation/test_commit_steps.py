@@ -1,11 +1,13 @@
 """One fault after each link, rename and removal of a commit in turn, while a second job competes for the output."""
 
 from collections import Counter
+from contextlib import nullcontext
 from unittest import mock
 
 import pytest
 
 from partita.model.job import Cancellation, CommitIntent, Failure
+from partita.storage import commit_tickets
 from partita.storage.job_store import JobStore
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import FaultInjector
@@ -88,12 +90,26 @@ def test_planted_bug_is_caught(bug_name, fault_name):
         run_at_every_step(fault_name)
 
 
-def lose_commit_intent(seed: int, winner: Cancellation | Failure) -> list[str]:
-    """Another process decides after the output is staged, just before the first intent. Returns the decision types."""
+def lose_commit_intent(seed: int, winner: Cancellation | Failure, delays_revocation: bool = False) -> list[str]:
+    """Another process decides after the output is staged, just before the first intent. Returns the decision types.
+
+    With delays_revocation, no ticket is removed until the losing call has returned, so only that call can refuse.
+    """
+
+    def remove_ticket(*arguments):
+        while commit_tickets.remove_ticket is remove_ticket:
+            world.kernel.sleep(0.01)
+        return commit_tickets.remove_ticket(*arguments)
 
     def commit_decision(store: JobStore, history, decision):
         if isinstance(decision, CommitIntent) and not history.decisions:
-            real_commit_decision(JobStore(other_storage, store.job_id), history, winner)
+            with (
+                mock.patch.object(commit_tickets, "remove_ticket", remove_ticket)
+                if delays_revocation
+                else nullcontext()
+            ):
+                real_commit_decision(JobStore(other_storage, store.job_id), history, winner)
+                return real_commit_decision(store, history, decision)
         return real_commit_decision(store, history, decision)
 
     real_commit_decision = JobStore.commit_decision
@@ -114,4 +130,4 @@ def lose_commit_intent(seed: int, winner: Cancellation | Failure) -> list[str]:
 def test_lost_commit_intent_is_not_published(seed, winner, expected_types):
     assert lose_commit_intent(seed, winner) == expected_types
     with PLANTED_BUGS["publish_despite_lost_decision"](), pytest.raises(Violation, match=r"P1: .* without a commit"):
-        lose_commit_intent(seed, winner)
+        lose_commit_intent(seed, winner, delays_revocation=True)

@@ -44,8 +44,8 @@ def run_job(tmp_path, url):
 )
 def test_table_is_committed_conditionally_to_the_checked_server(run_job, tmp_path, url, proxy, environment):
     run_job(environment)
-    completions = [item for item in proxy.requests if item.method == "POST" and "0000.json?uploadId" in item.path]
-    assert {item.headers["if-none-match"] for item in completions} == {"*"}
+    (completion,) = (item for item in proxy.requests if item.method == "POST" and "0000.json?uploadId" in item.path)
+    assert completion.headers["if-none-match"] == "*"
     assert not [item for item in proxy.requests if item.method == "PUT" and item.path.endswith("0000.json")]
     assert assert_table_equals(f"{url}/table", f"FROM '{tmp_path}/pages.parquet'")
 
