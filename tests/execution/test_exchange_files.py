@@ -71,12 +71,12 @@ def select_rows(rows: pa.Table, key_range: KeyRange) -> pa.Table:
 
 
 def force_spilling(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(TaskContext, "budget", MemoryBudget(0, 200_000, 0, 100_000, 0))
+    monkeypatch.setattr(TaskContext, "budget", MemoryBudget(0, 200_000, 0, 100_000, 0, 0))
 
 
 @pytest.fixture
 def context(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> TaskContext:
-    monkeypatch.setattr(TaskContext, "budget", MemoryBudget(0, 1 << 30, 0, 1 << 20, 0))
+    monkeypatch.setattr(TaskContext, "budget", MemoryBudget(0, 1 << 30, 0, 1 << 20, 0, 0))
     return create_context(tmp_path)
 
 

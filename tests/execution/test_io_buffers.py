@@ -1,6 +1,8 @@
 import random
 import subprocess
 import sys
+import threading
+from contextlib import ExitStack
 
 import pyarrow as pa
 import pytest
@@ -55,3 +57,24 @@ def test_free_page_reporting_is_detected(tmp_path, order, expected):
     if order is not None:
         (tmp_path / "order").write_text(f"{order}\n")
     assert is_free_memory_returned(str(tmp_path / "order")) is expected
+
+
+@pytest.mark.parametrize("permit_count", [0, 1, 5, 40])
+def test_interleaved_files_hold_a_bounded_number_of_buffers(tmp_path, monkeypatch, permit_count):
+    monkeypatch.setattr("partita.execution.file_writer.is_moosefs_device", lambda device: True)
+    monkeypatch.setattr("partita.execution.file_writer.CHUNK_BYTES", 4 * BUFFER_BYTES)
+    generator, permits = random.Random(permit_count), threading.Semaphore(permit_count)
+    data, contents = generator.randbytes(3 * BUFFER_BYTES), {tmp_path / name: bytearray() for name in "abc"}
+    with pytest.raises(OSError, match="abandoned"), ExitStack() as stack:
+        files = {path: stack.enter_context(DurableFileWriter(path, 0, permits)) for path in contents}
+        for path in generator.choices(list(files), k=20):
+            piece = data[generator.randrange(len(data)) :]
+            files[path].write(piece)
+            contents[path] += piece
+            unwritten_count = sum((len(contents[item]) - item.stat().st_size) // BUFFER_BYTES for item in files)
+            assert unwritten_count <= permit_count + len(files)
+        for path in list(files)[1:]:
+            files[path].finish()
+            assert path.read_bytes() == contents[path]
+        raise OSError("abandoned")
+    assert sum(permits.acquire(blocking=False) for _ in range(permit_count + 1)) == permit_count

@@ -145,7 +145,7 @@ def test_external_sort(row_count: int, key_count: int, tmp_path: Path) -> None:
     schema = pa.schema({"key": pa.large_binary(), "id": pa.int64()})
     batches = [pa.RecordBatch.from_pylist(rows[start : start + 30], schema) for start in range(0, row_count, 30)]
     context = TaskContext(tmp_path, "attempt", 1 << 30, tmp_path)
-    with mock.patch.object(TaskContext, "budget", MemoryBudget(0, 4000, 0, 0, 0)):
+    with mock.patch.object(TaskContext, "budget", MemoryBudget(0, 4000, 0, 0, 0, 0)):
         result = [row for batch in sort_batches(batches, context) for row in batch.to_pylist()]
     assert result == sorted(rows, key=lambda row: row["key"])
     assert not any(tmp_path.iterdir())

@@ -1,10 +1,12 @@
 """The resources, file names and counters of one task attempt."""
 
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from partita.execution.io_buffers import BUFFER_BYTES
 from partita.model.memory import MemoryBudget, divide_memory
 
 _SORT_OVERHEAD_BYTES = 24 << 20
@@ -76,6 +78,11 @@ class TaskContext:
     """Every result of allocate_file_path, so that the files of a failed attempt can be removed."""
     hot_key_values: dict[int, str] = field(default_factory=dict, init=False)
     """The value of each key in TaskResult.hot_key_rows."""
+    buffer_permits: threading.Semaphore = field(init=False)
+    """Shared by the attempt's instances of DurableFileWriter."""
+
+    def __post_init__(self) -> None:
+        self.buffer_permits = threading.Semaphore(self.budget.write_buffer_bytes // BUFFER_BYTES)
 
     @property
     def budget(self) -> MemoryBudget:

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
@@ -11,75 +12,115 @@ import xxhash
 
 from partita.execution.direct_io import allocate_pages
 from partita.execution.io_buffers import BUFFER_BYTES, borrow_buffer
+from partita.execution.moosefs_checksums import CHUNK_BYTES
 from partita.execution.write_verifier import WriteVerifier
 from partita.files.posix.direct_io import bypass_page_cache
+from partita.files.posix.file_systems import is_moosefs_device
+
+_Buffer = tuple[memoryview, ExitStack]
+"""Closing the stack returns the memory."""
 
 
 class DurableFileWriter(ExitStack):
-    """A write-only stream with a checksum and two alternating buffers, one of which a thread writes out.
+    """A write-only stream with a checksum. A thread writes out full buffers while the caller fills the next one.
 
     Full buffers bypass the page cache where the file system allows it. No process on this machine reads the file
     again, and filling the cache costs six times the CPU of a direct write (journal/parquet-sink.md).
+
+    On MooseFS, full buffers are held until they complete a chunk, because each write after a pause of 0.1 s costs the
+    master three changes (journal/metadata-changes.md).
     """
 
-    def __init__(self, path: Path, umask: int = 0, *, is_output: bool = True) -> None:
-        """The kernel ignores the process's umask below a default ACL."""
+    def __init__(
+        self, path: Path, umask: int = 0, buffer_permits: threading.Semaphore | None = None, *, is_output: bool = True
+    ) -> None:
+        """Each held buffer takes one of buffer_permits. The kernel ignores the process's umask below a default ACL."""
         super().__init__()
         self._is_output = is_output
-        self._opened_at = time.monotonic()
+        self._buffer_permits = buffer_permits
         # No O_EXCL: the name is unique to the attempt, and a resent create may report EEXIST.
         self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o666 & ~umask)
         self.callback(os.close, self.descriptor)
         self.size_bytes = 0
         self._hash = xxhash.xxh3_64()
-        self._buffers = [memoryview(allocate_pages(0, BUFFER_BYTES)).cast("B")]
-        """The current one comes first. A file that fits into this one touches no huge page, which can be slow."""
-        self._borrowed_buffers = self.enter_context(ExitStack())  # They are returned after the threads have ended.
-        self._buffered_bytes = 0
+        self._resources = self.enter_context(ExitStack())  # They are returned after the threads have ended.
+        first_buffer = memoryview(allocate_pages(0, BUFFER_BYTES)).cast("B")
+        self._buffer: _Buffer = first_buffer, self._resources.enter_context(ExitStack())
+        """A file that fits into the first one touches no huge page, which can be slow."""
+        self._full_buffers: list[_Buffer] = []
         self._threads = self.enter_context(ThreadPoolExecutor(4))
         self._verifier = WriteVerifier(path, self.descriptor, is_output, self._threads)
         self._pending_write: Future[None] | None = None
+        self._first_write_time: float | None = None
 
     def write(self, data: bytes) -> None:
         self._hash.update(data)
-        self.size_bytes += len(data)
         remaining = memoryview(data).cast("B")
         while remaining:
-            start = self._buffered_bytes
+            start = self.size_bytes % BUFFER_BYTES
             byte_count = min(len(remaining), BUFFER_BYTES - start)
-            self._buffers[0][start : start + byte_count] = remaining[:byte_count]
-            self._buffered_bytes += byte_count
+            self._buffer[0][start : start + byte_count] = remaining[:byte_count]
+            self.size_bytes += byte_count
             remaining = remaining[byte_count:]
-            if self._buffered_bytes == BUFFER_BYTES:
-                self._start_write()
+            if start + byte_count == BUFFER_BYTES:
+                self._replace_buffer()
 
     def finish(self, trusted_seconds: float = 0) -> str:
-        """Fsyncs and closes the file, and returns its checksum. Verifies it if it was open for trusted_seconds."""
+        """Fsyncs and closes the file, and returns its checksum. Verifies it if its writes took trusted_seconds."""
+        if self._full_buffers:
+            self._start_write()
         if self._pending_write is not None:
             self._pending_write.result()
             self._verifier.wait_for_read()
             fcntl.fcntl(self.descriptor, fcntl.F_SETFL, 0)  # O_DIRECT would reject the unaligned length.
-        self._write_fully(self._buffers[0][: self._buffered_bytes])
+        first_write_time = self._first_write_time or time.monotonic()
+        self._write_fully(self._buffer[0][: self.size_bytes % BUFFER_BYTES])
         # MooseFS would report the last write's time later, and a job that reads the file would fail.
         if self._is_output:
             os.utime(self.descriptor)
         os.fsync(self.descriptor)
-        if time.monotonic() - self._opened_at >= trusted_seconds:
+        if time.monotonic() - first_write_time >= trusted_seconds:
             self._verifier.verify_file(self._hash.hexdigest())
         self.close()
         return self._hash.hexdigest()
 
+    def _replace_buffer(self) -> None:
+        if self.size_bytes == BUFFER_BYTES:
+            bypass_page_cache(self.descriptor)
+            if self._buffer_permits and not is_moosefs_device(os.fstat(self.descriptor).st_dev):
+                self._buffer_permits = None
+        self._full_buffers.append(self._buffer)
+        if not (self.size_bytes % CHUNK_BYTES and self._acquire_permit()):
+            self._start_write()
+        lease = self._resources.enter_context(ExitStack())
+        self._buffer = lease.enter_context(borrow_buffer()), lease
+
+    def _acquire_permit(self) -> bool:
+        """Never waits for another file, which may hold its permits until this one is complete."""
+        if (permits := self._buffer_permits) is None:
+            return False
+        is_acquired = permits.acquire(blocking=False)
+        if not is_acquired and self._pending_write is not None:
+            self._pending_write.result()
+            is_acquired = permits.acquire(blocking=False)
+        if is_acquired:
+            self._buffer[1].callback(permits.release)
+        return is_acquired
+
     def _start_write(self) -> None:
-        full_buffer = self._buffers[0]
         if self._pending_write is not None:
             self._pending_write.result()
             self._verifier.start_read()
         else:
-            bypass_page_cache(self.descriptor)
-            self._buffers = [self._borrowed_buffers.enter_context(borrow_buffer()) for _ in range(2)]
-        self._pending_write = self._threads.submit(self._write_fully, full_buffer)
-        self._buffers.reverse()
-        self._buffered_bytes = 0
+            self._first_write_time = time.monotonic()
+        self._pending_write = self._threads.submit(self._write_buffers, self._full_buffers)
+        self._full_buffers = []
+
+    def _write_buffers(self, buffers: list[_Buffer]) -> None:
+        while buffers:
+            data, lease = buffers.pop(0)
+            self._write_fully(data)
+            lease.close()
 
     def _write_fully(self, data: memoryview) -> None:
         remaining = data

@@ -12,12 +12,13 @@ from pathlib import Path
 
 from partita.model.errors import StorageUnavailableError
 
+CHUNK_BYTES = 64 << 20
 _PROGRAM = "mfsfileinfo"
 _TIMEOUT_SECONDS = 5
 """The program itself waits forever for a paused chunkserver."""
 _BLOCK_BYTES = 64 << 10
 _CRC_BYTES = 4
-_CHUNK_TABLE_BYTES = 1024 * _CRC_BYTES
+_CHUNK_TABLE_BYTES = CHUNK_BYTES // _BLOCK_BYTES * _CRC_BYTES
 _CHUNK_HEADING = re.compile(rb"^\tchunk \d+: ", re.MULTILINE)
 _VALID_COPY = re.compile(rb"\tcopy \d+: \S+ (?:\(|; )status:VALID(?: ; blocks: \d+ ; checksum digest: (\w{32}))?")
 

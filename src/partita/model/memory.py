@@ -26,6 +26,8 @@ class MemoryBudget:
     prefetch_bytes: int
     """Decoded blocks that one scan of an exchange reads ahead."""
     batch_bytes: int
+    write_buffer_bytes: int
+    """Encoded bytes that the files of a task may hold back, to write them without a pause."""
 
     @property
     def max_range_bytes(self) -> int:
@@ -55,4 +57,5 @@ def divide_memory(memory_limit_bytes: int) -> MemoryBudget:
         query_input_bytes=min(usable_bytes // 8, 512 * MIB),
         prefetch_bytes=min(usable_bytes // 24, 64 * MIB),
         batch_bytes=min(usable_bytes // 64, 8 * MIB),
+        write_buffer_bytes=min(usable_bytes // 13, 128 * MIB),
     )

@@ -65,7 +65,7 @@ def write_sorted_rows(
         path, output = str(context.get_local_path(0)), LocalFileWriter(context.get_local_path(0))
     else:
         path = context.allocate_file_path(".exchange")
-        output = DurableFileWriter(context.job_directory / path, context.umask, is_output=False)
+        output = DurableFileWriter(context.job_directory / path, context.umask, context.buffer_permits, is_output=False)
     with output:
         blocks = _BlockWriter(output, _choose_block_size(total_bytes, exchange), exchange, context.counters)
         while rows is not None:

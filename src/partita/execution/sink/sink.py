@@ -74,7 +74,8 @@ def create_output_files(requests: Iterable[FileRequest], context: TaskContext) -
         for request in requests:
             path = context.allocate_file_path(".part", SKIPPED_PREFIX)  # No reader of Parquet files selects this name.
             with ExitStack() as stack:
-                file = stack.enter_context(DurableFileWriter(context.get_output_path(path), context.umask))
+                file = DurableFileWriter(context.get_output_path(path), context.umask, context.buffer_permits)
+                stack.enter_context(file)
                 is_parquet = request.extension == PARQUET_EXTENSION
                 assembler = FileAssembler(file) if is_parquet else TextAssembler(request.extension, file)
                 request.write_row_groups(assembler)
