@@ -35,6 +35,8 @@ OUTPUT_FILE_COST_BYTES = 1 << 20
 """Writing and compacting a small file costs as much as exchanging this many bytes (journal/partitioned-output.md)."""
 MIN_REDUCED_JOIN_INPUT_BYTES = 64 << 20
 """The reduction adds a stage and makes the large side wait for the small one."""
+MIN_DIVISIBLE_INPUT_BYTES = 512 << 20
+"""One task for a hot key of a smaller join input costs less than another exchange of the other side."""
 MAX_JOIN_FILTER_ROW_COUNT = 100_000
 MAX_LOOKUP_BYTES = 4 << 20
 SMALL_TABLE_FILE_BYTES = 4 << 20

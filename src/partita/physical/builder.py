@@ -20,12 +20,9 @@ from partita.ir.expressions import (
 )
 from partita.ir.members import list_member_branches
 from partita.ir.operators import (
-    Aggregate,
     Constant,
     Difference,
     Fetch,
-    Filter,
-    Join,
     Operator,
     Output,
     Project,
@@ -37,7 +34,6 @@ from partita.ir.operators import (
     TeeTarget,
     TopK,
     UnionAll,
-    Unnest,
     extend_operator,
     find_path,
 )
@@ -79,6 +75,7 @@ from partita.model.plan import (
 )
 from partita.model.table import REWRITTEN_COLUMN
 from partita.optimizer.distribution.distribution import ARBITRARY, derive_distribution, format_hash_routing_key
+from partita.optimizer.distribution.divisibility import is_divisible_child
 from partita.optimizer.distribution.exchanges import INTERNAL_KEY_NAMES
 from partita.optimizer.distribution.fuse_exchanges import FusedExchanges, fuse_exchanges
 from partita.optimizer.estimates import estimate_bytes, estimate_width
@@ -498,7 +495,7 @@ def _find_inputs(operator: Operator, is_divisible: bool, is_divided: bool) -> It
         yield operator, is_divisible
         return
     for index, child in enumerate(operator.children):
-        yield from _find_inputs(child, is_divisible and _distributes_over_union(operator, index), is_divided)
+        yield from _find_inputs(child, is_divisible and is_divisible_child(operator, index), is_divided)
 
 
 def _can_widen_output(root: Operator, leaf: Operator) -> bool:
@@ -510,14 +507,6 @@ def _can_widen_output(root: Operator, leaf: Operator) -> bool:
             derived |= set(operator.attributes).difference(*(child.attributes for child in operator.children))
         derived = {a for a in derived.intersection(operator.attributes) if not get_fixed_width(a.type)}
     return bool(derived)
-
-
-def _distributes_over_union(operator: Operator, child_index: int) -> bool:
-    if isinstance(operator, Join):
-        return operator.kind != "full" if child_index == 0 else operator.is_symmetric
-    if isinstance(operator, Aggregate | TopK):
-        return operator.is_partial
-    return isinstance(operator, Filter | Project | Unnest)
 
 
 def _format_sorted_query(select: Select, columns: NamedColumns, orders: Sequence[SortKey]) -> str:

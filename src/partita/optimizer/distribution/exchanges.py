@@ -33,6 +33,7 @@ from partita.ir.types import UBIGINT, ScalarType, contains_type
 from partita.model import thresholds
 from partita.model.errors import UnsupportedQueryError
 from partita.optimizer.distribution.distribution import Distribution, derive_distribution
+from partita.optimizer.distribution.divisibility import distributes_over_union, has_divisible_input, has_unique_result
 from partita.optimizer.distribution.partial_aggregates import split_aggregate
 from partita.optimizer.estimates import estimate_bytes, estimate_unfiltered_bytes, estimate_width, is_provably_small
 
@@ -225,11 +226,23 @@ def _place_join(join: Join, context: PlanContext) -> Join:
     is_left_placed = left.is_hashed_on(left_keys)
     if join.kind != "full" and not is_left_placed and should_broadcast(join, context):
         return replace(join, right=Shuffle(join.right, "broadcast"))
-    return replace(
+    join = replace(
         join,
         left=join.left if is_left_placed else Shuffle(join.left, "hash", left_keys),
         right=join.right if right.is_hashed_on(right_keys) else Shuffle(join.right, "hash", right_keys),
     )
+    if _prevents_division(join, 0, context):
+        return replace(join, right=Shuffle(join.right, "hash", right_keys))
+    return replace(join, left=Shuffle(join.left, "hash", left_keys)) if _prevents_division(join, 1, context) else join
+
+
+def _prevents_division(join: Join, child_index: int, context: PlanContext) -> bool:
+    """Whether that side is large, and its hot keys could be divided if an exchange stored the other side's rows."""
+    rows, other_rows = join.children[child_index], join.children[1 - child_index]
+    if has_unique_result(other_rows) or not (distributes_over_union(join, child_index) and has_divisible_input(rows)):
+        return False
+    min_bytes = max(thresholds.MIN_DIVISIBLE_INPUT_BYTES, estimate_bytes(other_rows, context))
+    return estimate_bytes(rows, context) >= min_bytes
 
 
 def _place_join_without_keys(join: Join, context: PlanContext) -> Join:
