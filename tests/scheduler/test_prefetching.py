@@ -65,6 +65,31 @@ def test_prefetched_bytes_count_as_input_if_the_tasks_differ_from_the_predicted_
     assert not starts[-1].is_prefetched
 
 
+def measure_prefetched_share(directory, change_workers):
+    """Returns the share of the row groups of one wave of fetch tasks that their workers were asked to copy."""
+
+    def list_row_groups(worker_id, splits):
+        return {(worker_id, s.file.path, index) for s in splits for index in range(s.row_group_start, s.row_group_end)}
+
+    plan = plans.build_fetch_plan()
+    cluster = FakeCluster(directory, replace(TEST_CONFIG, is_storage_remote=True, tail_task_bytes=1 << 30))
+    for index in range(20):
+        cluster.add_worker(f"worker{index}", 2)
+    exchanges = (replace(plan.exchanges[0], estimated_bytes=1 << 30),)
+    cluster.submit_job(replace(plan, exchanges=exchanges), file_count=100)
+    cluster.run_until(lambda: len(cluster.list_commands(PrefetchInput)) == 40)
+    change_workers(cluster)
+    cluster.run_to_commit()
+    hints = [list_row_groups(item.worker_id, item.splits) for item in cluster.list_commands(PrefetchInput)]
+    starts = [item for item in cluster.list_commands(StartAttempt) if "stage1" in item.assignment.attempt.task_id]
+    reads = [list_row_groups(item.worker_id, item.assignment.task.file_splits.get("rows", ())) for item in starts]
+    return len(set().union(*hints) & set().union(*reads)) / 400
+
+
+def test_tasks_that_are_shifted_against_the_predicted_ones_run_where_most_of_their_input_is(tmp_path):
+    assert measure_prefetched_share(tmp_path, lambda cluster: cluster.add_worker("late", 6)) > 0.85
+
+
 @pytest.mark.parametrize("options", [{"is_storage_remote": False}, {"position_bytes": 100}])
 def test_local_disk_or_sparse_fetch_gets_no_hints(tmp_path, options):
     assert not any(isinstance(item, PrefetchInput) for item in run_fetch_job(tmp_path, **options))

@@ -65,7 +65,7 @@ class Prefetcher:
         set_input = scan.task_set.inputs[0]
         snapshot = set_input.snapshot_set and set_input.snapshot_set.result
         if snapshot and (capacity := scan.worker_group.get_capacity()):
-            scan.is_prefetched = True
+            scan.is_prefetched, scan.task_set.prefetch_slot_count = True, capacity.slot_count
             planner = StagePlanner(run.graph.plan, run.spec.settings, capacity, self._context.config)
             planner = run.planner.fit_planner(planner, scan.task_set, snapshot.source_index.size_bytes)
             fetch = InputResults(set_input.declaration, snapshot, ())

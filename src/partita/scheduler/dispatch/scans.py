@@ -174,6 +174,7 @@ class Scan:
             if (cached := ranges[index]).read.age <= min_age:
                 break
             tasks = [] if cached.read.is_evicted else self.list_new_tasks(cached.key_range)
+            tasks = [task for task in tasks if self._get_matched_range(task).overlaps(cached.key_range)]
             if task := next((task for task in tasks if task.needs_attempt), None):
                 return task, cached.read
             if tasks:
@@ -188,7 +189,7 @@ class Scan:
     def is_cached(self, task: TaskState) -> bool:
         """Whether a worker that can run the task holds some of the task's row groups."""
         workers = self.worker_group.active_workers
-        holders = (cached.read.worker for cached in self._iterate_ranges(task.spec.key_range))
+        holders = (cached.read.worker for cached in self._iterate_ranges(self._get_matched_range(task)))
         return any(workers.get(worker.worker_id) is worker for worker in holders)
 
     def subtract_cached_ranges(self, key_range: KeyRange, worker: Worker) -> KeyRange | None:
@@ -201,6 +202,14 @@ class Scan:
             elif other.start < end <= other.end:
                 end = other.start
         return KeyRange(start, end) if start < end else None
+
+    def _get_matched_range(self, task: TaskState) -> KeyRange:
+        """A task that is shifted against the predicted ones belongs to the prefetch that holds its middle row group."""
+        key_range = task.spec.key_range
+        if self.peers or self.is_sparse or not self.prefetched_ranges:
+            return key_range
+        middle = (key_range.start + min(key_range.end, self.files.index.row_group_count)) // 2
+        return KeyRange(middle, middle + 1)
 
     def _iterate_ranges(
         self, key_range: KeyRange, max_count: int = _MAX_INSPECTED_RANGE_COUNT

@@ -288,6 +288,8 @@ class TaskSet:
     """These two come from the Python functions that the tasks call."""
     slot_count: int = 1
     """The slots that each attempt gets at least."""
+    prefetch_slot_count: int = 0
+    """The cluster's slots when the tasks were predicted for a prefetch."""
     is_rate_known: bool = False
     """Committed or running tasks have shown whether max_task_bytes needs a finite value."""
     max_task_bytes: float = math.inf
