@@ -37,6 +37,21 @@ def test_widely_varying_durations_cause_few_duplicates(tmp_path):
     assert 0 < status.speculative_attempt_count <= 0.02 * status.task_count
 
 
+def test_stalled_metadata_server_causes_few_duplicates_within_a_minute(cluster):
+    for index in range(100):
+        cluster.add_worker(f"worker{index}", 2)
+    cluster.submit_job(plans.build_scan_plan(), file_count=20, settings=MANY_TASKS)
+    cluster.run_to_set("stage0")
+    cluster.advance_time(0.5)
+    for start in cluster.list_running()[:20]:
+        cluster.finish_attempt(start)
+    cluster.advance_time(50)
+    assert len(cluster.running) == 60 + 8
+    cluster.advance_time(15)
+    assert min(Counter(map(get_task_id, cluster.list_running())).values()) == 2
+    cluster.run_to_commit()
+
+
 def test_task_on_a_frozen_server_holds_two_slots_and_the_status_names_its_file(cluster):
     task_id = get_task_id(start_scan(cluster, 8))
     for _ in range(250):

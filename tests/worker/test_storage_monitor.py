@@ -1,4 +1,4 @@
-"""A worker tells an overdue write, which saturated storage causes, from a failure of its mount."""
+"""A worker tells an overdue call, which saturated storage causes, from a failure of its mount."""
 
 import asyncio
 import threading
@@ -6,6 +6,7 @@ import threading
 import pytest
 
 from partita.control import storage_health
+from partita.worker import storage_monitor
 from partita.worker.storage_monitor import StorageMonitor
 
 
@@ -28,3 +29,21 @@ def test_overdue_write_is_no_mount_failure_while_reads_succeed(tmp_path, monkeyp
 
     assert asyncio.run(probe_storage()) != has_read_failed
     assert not monitor.has_only_slow_writes()
+
+
+def test_overdue_read_is_a_mount_failure_only_once_it_fails(tmp_path, monkeypatch):
+    is_released = threading.Event()
+    monkeypatch.setattr(storage_monitor, "_READ_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(storage_monitor, "read_latest_epoch", lambda _: is_released.wait() and None)
+    monitor = StorageMonitor(str(tmp_path), None)
+
+    async def read_epoch() -> tuple[str | None, bool]:
+        read = asyncio.create_task(monitor.refresh_epoch())
+        await asyncio.sleep(0.01)
+        health = monitor.get_unhealthy_reason(), monitor.has_only_slow_writes()
+        is_released.set()
+        await read
+        return health
+
+    assert asyncio.run(read_epoch()) == (f"a read of {tmp_path} has not returned for over 0 s", True)
+    assert monitor.get_unhealthy_reason() and not monitor.has_only_slow_writes()

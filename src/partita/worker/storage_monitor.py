@@ -25,7 +25,9 @@ class StorageMonitor:
         return self._read.get_problem() or self.write_probe.get_problem()
 
     def has_only_slow_writes(self) -> bool:
-        return self._read.get_problem() is None and self.write_probe.is_only_overdue
+        """Also true for an overdue read: a metadata server that syncs a queue of writes delays all calls alike."""
+        unhealthy_calls = [call for call in (self._read, self.write_probe) if call.get_problem()]
+        return bool(unhealthy_calls) and all(call.is_only_overdue for call in unhealthy_calls)
 
     async def refresh_epoch(self) -> None:
         """Takes as long as the mount hangs. After an error the last known epoch stays."""

@@ -24,7 +24,7 @@ _CLEAR_WIN_REFUND = 4
 
 
 def is_write_blocked(task: TaskState, pool: WorkerPool) -> bool:
-    """Whether the write probes of all its workers are overdue, and an attempt has not reached its fsync."""
+    """Whether the storage probes of all its workers are overdue, and an attempt has not reached its fsync."""
     is_overdue = all(pool.workers[running.worker_id].has_only_slow_writes for running in task.attempts)
     return is_overdue and not all(running.is_syncing for running in task.attempts)
 

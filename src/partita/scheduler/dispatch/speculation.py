@@ -2,7 +2,8 @@
 
 import bisect
 import itertools
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from partita.scheduler.config import SchedulerConfig
@@ -18,6 +19,9 @@ _OVERDUE_FACTOR = 3.0
 _CERTAIN_FACTOR = 10.0
 """Queues at busy storage servers do not explain this multiple of the expected duration."""
 _TAIL_SHARE = 0.05
+_MIN_CERTAIN_COUNT = 8
+"""A stalled metadata server delays all attempts by _CERTAIN_FACTOR. So until _NO_PROGRESS_SECONDS, that factor gives
+duplicates to only this many tasks at once, or to _TAIL_SHARE of the set."""
 _MIN_TAIL_SECONDS = 10.0
 """Nor do they explain an attempt that has run this long while only _TAIL_SHARE of its set's tasks are unfinished."""
 _MIN_DUPLICATE_COUNT = 2
@@ -46,10 +50,11 @@ class Straggler(NamedTuple):
 
 
 def find_stragglers(
-    tasks: Iterable[TaskState], pool: WorkerPool, now: float, config: SchedulerConfig
+    tasks: Sequence[TaskState], pool: WorkerPool, now: float, config: SchedulerConfig
 ) -> list[Straggler]:
     """Return the running tasks that deserve another attempt, the urgent and longest first."""
     rates: dict[TaskSet, tuple[float, float]] = {}
+    duplicated_counts = Counter(task.task_set for task in tasks if len(task.attempts) > 1)
     stragglers = []
     for task in tasks:
         task_set = task.task_set
@@ -80,9 +85,12 @@ def find_stragglers(
             # An attempt may have ended since the latest message that the driver has read.
             if all(_is_slow(running, expected_seconds + lag_seconds, now) for running in attempts):
                 is_overdue = project_duration(attempts[0], now) > _OVERDUE_FACTOR * expected_seconds
-                is_certain = seconds > _CERTAIN_FACTOR * max(expected_seconds, config.min_speculation_seconds) or all(
-                    pool.workers[running.worker_id].slow_until > now for running in attempts
-                )
+                is_certain = seconds > _CERTAIN_FACTOR * max(expected_seconds, config.min_speculation_seconds)
+                if is_certain and has_single_attempt and seconds < _NO_PROGRESS_SECONDS:
+                    duplicated_counts[task_set] += 1
+                    max_count = max(_MIN_CERTAIN_COUNT, _TAIL_SHARE * len(task_set.tasks))
+                    is_certain = duplicated_counts[task_set] <= max_count
+                is_certain |= all(pool.workers[running.worker_id].slow_until > now for running in attempts)
                 is_tail = len(task_set.tasks) - len(task_set.manifests) <= _TAIL_SHARE * len(task_set.tasks)
                 is_certain |= is_tail and seconds >= _MIN_TAIL_SECONDS
                 stragglers.append(Straggler(task, task.attempts, has_single_attempt and is_overdue, is_certain))
