@@ -12,5 +12,5 @@
 
 The review also found no test of the simulator with `--leases`. `tests/simulation/test_backlog.py` has run 120 such schedules since leases exist.
 
-A ledger mismatch of a retained run still causes a rescan without a log entry. The simulator and `InProcessCluster` disable that rescan,
-but tests with real processes do not.
+A ledger mismatch of a retained run caused a rescan without a log entry, which could hide a bug in tests with real processes. The driver now logs
+`retained runs discarded` with the mismatch, so a test's cluster fails on it too. See `test_run_that_fails_the_ledger_is_discarded`.

@@ -12,6 +12,9 @@ readers checked that bound. A Parquet row group or a Delta table's file of that 
 counts of Parquet and Delta files. The number that tells equal rows of a Delta table apart is shifted by DuckDB, which raises an
 error on overflow.
 
-**Cost.** One comparison for each row of a text file whose positions the query needs. Not timed.
+**Cost.** One comparison for each row of a text file whose positions the query needs. The job with 2^32 rows failed after 494 s, where 0.7.0 committed after 415 s.
+**Wrong guess: that the comparison slowed the scan.** With 67 million rows, that job took 6.1, 7.3 and 6.7 s, against 6.5, 6.3 and 7.3 s in 0.7.0, alternately on a shared machine.
+In plain DuckDB the comparison costs about 2 ns for each row that passes the filter. But the diagnosis of the failure read the file up to three more times to find its name,
+which the error already has. It now skips this error.
 
 **Test.** `tests/execution/test_position_limits.py`, with the limits scaled down.

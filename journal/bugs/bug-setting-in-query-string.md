@@ -7,6 +7,10 @@ comment ending in U+00A0 was refused.
 
 **Cause.** The refusal looked only at the statement's own syntax tree. The comment's token lacked its last spaces.
 
-**Fix.** Constant strings are parsed too, at any depth. A computed string still escapes this refusal. A comment now reaches to the end of its line.
+**Fix.** Constant strings are parsed too, at any depth. A comment now reaches to the end of its line.
+
+A computed string escaped that, and so did a call that the binder evaluates, as in `range(current_setting('threads'))` or `LIMIT`. Each query is now also bound
+under a macro that hides the other settings (`binding/setting_reads.py`). One form remains unseen: `system.main.current_setting` in the argument of a table function or in `LIMIT`,
+except in a variable whose text has the call.
 
 **Test.** `tests/planner/test_script_dependencies.py`.

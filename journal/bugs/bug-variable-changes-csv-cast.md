@@ -11,6 +11,6 @@ placeholder, which looks like a cast and cannot be folded. DuckDB itself has a c
 **Fix.** A select item that reads only variables counts as a constant. A condition on variables alone lets their values decide
 DuckDB's plan, so it is refused beside a cast of a CSV column, and with `ignore_errors`, where it decides which columns are checked.
 
-**Not covered.** DuckDB also simplifies an expression for special values, as in `id + v` for 0. The planner assumes that it does not.
+**Not covered.** DuckDB also simplifies an expression for special values, as in `id + v` for 0. [A later fix](bug-variable-simplifies-csv-cast.md) covers that.
 
 **Test.** The CSV tests of `tests/planner/test_computed_variables.py`.

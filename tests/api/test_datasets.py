@@ -45,6 +45,15 @@ def test_count_and_to_arrow_leave_no_files(session: partita.Session, pages: part
     assert not list(Path(cluster.storage.directory).glob("scratch/*result-*"))
 
 
+def test_to_arrow_returns_no_negative_uhugeint(session: partita.Session) -> None:
+    values = [1, 2**127, None, 2**128 - 1]
+    rows = ", ".join(f"({index}, TRY_CAST('{value}' AS UHUGEINT))" for index, value in enumerate(values))
+    numbers = session.sql(f"FROM (VALUES {rows}) AS numbers(id, value)")
+    assert numbers.to_arrow().sort_by("id")["value"].to_pylist() == values
+    with pytest.raises(partita.UsageError, match=r'nested UHUGEINT .* of column "items"'):
+        numbers.select("[value] AS items").to_arrow()
+
+
 def test_to_arrow_keeps_values_that_parquet_would_change(pages: partita.Dataset, workspace: Workspace) -> None:
     values = [
         "to_microseconds(id - 2)",

@@ -3,6 +3,7 @@
 import duckdb
 import pytest
 
+from partita.execution import diagnosis
 from partita.formats import scan_sql
 from partita.model.errors import PermanentTaskError
 from tests.support.inline import run_script
@@ -20,6 +21,7 @@ def run_job(directory, extension, row_counts):
 @pytest.mark.parametrize("extension", ["csv", "jsonl", "parquet"])
 def test_row_index_overflow_names_the_file(tmp_path, monkeypatch, extension, row_counts):
     monkeypatch.setattr(scan_sql, "ROW_INDEX_BITS", 6)
+    monkeypatch.setattr(diagnosis, "open_pipeline", lambda *_: pytest.fail("the diagnosis reads the file again"))
     with pytest.raises(PermanentTaskError, match=rf"{tmp_path}/{row_counts.index(100)}\.{extension} has .* more rows"):
         run_job(tmp_path, extension, row_counts)
 

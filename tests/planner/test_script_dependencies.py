@@ -9,6 +9,7 @@ from partita.duckdb_adapter.script import parse_script
 from partita.model.errors import PlanningError
 from partita.model.settings import JobSettings
 from partita.planner.planner import plan_job
+from tests.planner.tables import scale_sources
 from tests.support.inline import run_script
 from tests.support.oracle import assert_same_output, run_in_duckdb
 
@@ -112,6 +113,9 @@ def test_variable_has_the_value_that_duckdb_computes(statements):
         ("(SELECT count(*) FROM (SHOW TABLES))", "table function duckdb_"),
         ("current_setting('threads')", "describes a single process"),
         ("(FROM query($$SELECT current_setting('threads')$$))", "describes a single process"),
+        ("(FROM query('SELECT TRY(current_' || $$setting('threads'))$$))", "describes a single process"),
+        ("(FROM query('SELECT system.main.current_' || $$setting('threads')$$))", "describes a single process"),
+        ("(SELECT count(*) FROM query('FROM range(current_' || $$setting('threads'))$$))", "a single process"),
         ("system.main.getvariable('n') IS NULL", r"write getvariable\('name'\)"),
         ("(SELECT system.getvariable('n') FROM read_text('pages.csv'))", r"write getvariable\('name'\)"),
         ("(FROM query('SELECT $n'))", r"write getvariable\('name'\)"),
@@ -119,6 +123,20 @@ def test_variable_has_the_value_that_duckdb_computes(statements):
 )
 def test_variable_that_reads_the_state_of_the_client_is_refused(value, message):
     assert_refused(f"{COUNT} SET VARIABLE m = {value}", "SELECT getvariable('m')", message)
+
+
+@pytest.mark.parametrize(
+    "query", ["FROM range(current_setting('threads'))", "FROM pages LIMIT current_setting('threads')"]
+)
+def test_setting_that_the_binder_evaluates_is_refused(query):
+    assert_refused(PAGES, query, "describes a single process")
+
+
+def test_computed_query_reads_a_setting_that_affects_results():
+    value = "(FROM query('SELECT current_' || $$setting('TimeZone')$$))"
+    assert_matches_duckdb(
+        f"SET TimeZone = 'Asia/Tokyo'; SET VARIABLE zone = {value}", "SELECT getvariable('zone') AS z"
+    )
 
 
 @pytest.mark.parametrize(
@@ -276,3 +294,9 @@ def test_defaults_keep_their_values():
     ]
     columns = ", ".join(f"c{index} VARCHAR DEFAULT {value}" for index, value in enumerate(values))
     assert_matches_duckdb(f"CREATE TABLE t (id INTEGER, {columns}); INSERT INTO t (id) VALUES (1)", "FROM t")
+
+
+def test_column_named_like_a_sort_key_counts_for_the_limit_of_one_task(monkeypatch):
+    scale_sources(monkeypatch, lambda _: 10**8)
+    duckdb.execute("COPY (SELECT id AS row_number FROM 'pages.parquet') TO 'named.parquet'")
+    assert_refused(PAGES, "SELECT list(row_number ORDER BY row_number) FROM 'named.parquet'", "may exceed 512 MiB")

@@ -24,7 +24,7 @@ from partita.storage.records import frame_payload, unframe_payload
 from partita.storage.state.runs import COVERED_FILE, RunManifest
 from partita.worker.pipe import FailureRaised
 from tests.state.corpus import CLEAN, NEWEST
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, assert_no_integrity_failure
 from tests.support.delta import assert_table_equals
 
 
@@ -191,7 +191,7 @@ def falsify_row_checksums(run_directory, field_name):
 
 @pytest.mark.parametrize("pages", ["pages/*", "pages/[mn]"], ids=["retained", "compacted"])
 @pytest.mark.parametrize("field_name", ["row_count", "fingerprint"])
-def test_run_that_fails_the_ledger_is_discarded(corpus, field_name, pages):
+def test_run_that_fails_the_ledger_is_discarded(corpus, caplog, field_name, pages):
     corpus.run_query()
     (run_directory,) = corpus.list_runs()
     falsify_row_checksums(run_directory, field_name)
@@ -200,6 +200,8 @@ def test_run_that_fails_the_ledger_is_discarded(corpus, field_name, pages):
     assert corpus.cluster.run_job(corpus.cluster.submit_request(request), may_discard_runs=True).reused_file_count == 0
     corpus.assert_output_equals(corpus.directory / "output", query)
     assert not run_directory.exists() and corpus.count_reused_files(pages="pages/[mn]") == 2
+    record = next(record for record in caplog.records if record.message == "retained runs discarded")
+    assert record.runs == (run_directory.name,) and record.reason.startswith("integrity check failed")
 
 
 def test_real_nodes_refresh_a_table_despite_damaged_runs(corpus, tmp_path_factory):
@@ -230,7 +232,10 @@ def test_real_nodes_refresh_a_table_despite_damaged_runs(corpus, tmp_path_factor
             damaged_paths = list(state_directory.glob("run*"))
             for path in damaged_paths:
                 falsify_row_checksums(path, "fingerprint")
+            assert_no_integrity_failure(cluster.drivers + cluster.workers)
+            cluster.expects_integrity_failure = True
             count_reused_files()
+            assert "integrity check failed" in cluster.drivers[0].read_log("retained runs discarded")[-1]["reason"]
             assert damaged_paths and not any(map(os.path.exists, damaged_paths))
             assert count_reused_files() > 5
             assert count_reused_files(purge_deleted=True) == 0

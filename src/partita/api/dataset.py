@@ -22,7 +22,7 @@ from partita.api.query_results import (
     format_result,
     run_query,
 )
-from partita.api.result_types import choose_stored_type
+from partita.api.result_types import choose_stored_type, fetch_arrow_table
 from partita.api.working_directory import check_working_directory
 from partita.client.request import JobRequest
 from partita.client.submission import parse_request
@@ -199,7 +199,7 @@ class Dataset:
 
     def to_arrow(self) -> Any:
         """Returns all rows as a pyarrow.Table in this process's memory."""
-        return self._fetch_exact_values(lambda relation: relation.to_arrow_table())
+        return self._fetch_exact_values(fetch_arrow_table)
 
     def to_pandas(self) -> Any:
         """Returns all rows as a pandas.DataFrame in this process's memory, with the types of DuckDB's df()."""

@@ -19,6 +19,7 @@ from partita.binding.script_database import (
 )
 from partita.binding.script_names import ScriptNames, build_replacer
 from partita.binding.script_tables import ScriptTables
+from partita.binding.setting_reads import check_setting_reads
 from partita.binding.source_tables import (
     PathHandler,
     SourceResolver,
@@ -52,6 +53,7 @@ from partita.duckdb_adapter.script import Script, SetupStatement, format_redefin
 from partita.duckdb_adapter.session_settings import capture_settings, copy_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
+from partita.duckdb_adapter.variable_guards import find_variable_guards
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -136,6 +138,7 @@ class _ScriptBinder:
         self._queries: list[BoundQuery] = []
         self._usages: dict[int, FieldUsage] = {}
         self._has_tables = bool(list_defined_names(script.setup_statements, "table"))
+        self._script_names = _list_script_names(self._script)
 
     def bind_statements(self, handle_paths: PathHandler) -> BoundScript:
         script, statements = self._script, self._script.setup_statements
@@ -164,7 +167,7 @@ class _ScriptBinder:
             tuple(self._sources.listings),
             capture_settings(self._binder, filter(is_semantic_setting, settings)),
             tuple(name for name in settings if not is_semantic_setting(name)),
-            self._has_file_variable or bool(_list_script_names(script) & _UNREPEATABLE_NAMES),
+            self._has_file_variable or bool(self._script_names & _UNREPEATABLE_NAMES),
             tuple(self._sources.variable_files),
             tuple(self._sources.variable_sources),
         )
@@ -232,11 +235,16 @@ class _ScriptBinder:
         check_client_variable(statement, references, self._names.replacer.view_names, macro_names)
         nested_references = list_nested_references(references, self._binder)
         check_client_functions(statement, [*references, *nested_references], self._script.functions)
+        self._check_setting_reads([query or f"SELECT {statement.body}"])
         self._has_file_variable |= bool(query)
         self._path_origins.add_variable(statement.name, references)
         self._sources.set_variable(statement, self._script, query, handle_paths)
         self._variables.remove_variable(statement.name)
         self._names.replacer.discard_query_calls()
+
+    def _check_setting_reads(self, queries: Sequence[str]) -> None:
+        for query in () if self._script_names.isdisjoint(("current_setting", "query")) else queries:
+            check_setting_reads(query, self._binder)
 
     def _create_table(self, call: ReaderCall) -> str:
         return self._sources.create_table(self._path_origins.mark_explicit_paths(call, self._names.definitions))
@@ -284,6 +292,7 @@ class _ScriptBinder:
         binder, sources, queries = self._binder, self._sources.sources, [output.query for output in outputs]
         self._names.replacer.check_calls_unchanged()
         self._names.check_uses(queries)
+        self._check_setting_reads(queries)
         bind_steps = [partial(binder.describe_query, query) for query in queries]
         if self._variables.has_variables:
             references = self._dependencies.list_references(queries, self._names.definitions)
@@ -321,6 +330,12 @@ class _ScriptBinder:
         bound_queries = [_bind_query(q, binder, tables, cast_bounds[q], large_integers[q]) for q in queries]
         clock_values, indexes = read_clock(binder), self._tables.list_query_indexes()
         binder.run_statement("ROLLBACK")
+        if self._variables.has_variables:
+            assume_values = self._variables.assume_values
+            bound_queries = [
+                replace(query, variable_guards=find_variable_guards(sql, query, tables, binder, assume_values))
+                for sql, query in zip(queries, bound_queries, strict=True)
+            ]
         return [
             replace(
                 query, json_origins=json_origins, table_query_indexes=indexes, clock_values=clock_values, label=label

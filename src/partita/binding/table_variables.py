@@ -5,7 +5,7 @@ variable, the macro expands to a placeholder of its type, which the lowering rep
 """
 
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -155,12 +155,26 @@ class TableVariables:
                 f"as in getvariable({quote_string(variables[0].name)})::{variables[0].type}",
             )
 
+    @contextmanager
+    def assume_values(self, values: Mapping[int, int | None]) -> Iterator[None]:
+        """Within the block, the variables with these query indexes are constants. No transaction may be open."""
+        self._binder.run_statement("BEGIN")
+        try:
+            for item in (item for item in self._variables.values() if item.query_index in values):
+                value = values[item.query_index]
+                self._define_constant(item, f"TRY_CAST({'NULL' if value is None else value} AS {item.type})")
+            yield
+        finally:
+            self._binder.run_statement("ROLLBACK")
+
+    def _define_constant(self, variable: _Variable, value_sql: str) -> None:
+        self._binder.run_statement(f"SET VARIABLE {variable.macro_name} = {value_sql}")
+        self._define_macro(variable, f"system.main.getvariable('{variable.macro_name}')")
+
     def _describe_with_values(self, values: Mapping[_Variable, int], queries: Sequence[str]) -> object:
         for text in ("1", "day"):  # The binder parses the unit of date_trunc.
             for item, value in values.items():
-                name, literal = item.macro_name, text if item.type == "VARCHAR" else value
-                self._binder.run_statement(f"SET VARIABLE {name} = CAST('{literal}' AS {item.type})")
-                self._define_macro(item, f"system.main.getvariable('{name}')")
+                self._define_constant(item, f"CAST('{text if item.type == 'VARCHAR' else value}' AS {item.type})")
             with suppress(PlanningError):
                 return self._list_types(queries)
         return None

@@ -16,6 +16,15 @@ TableKey = tuple[str, str]
 
 
 @dataclass(frozen=True)
+class VariableGuard:
+    """The job fails if expression, which reads only variables, has one of values."""
+
+    expression: bound_plan.Expression
+    variable_indexes: tuple[int, ...]
+    values: tuple[int | None, ...]
+
+
+@dataclass(frozen=True)
 class BoundQuery:
     plan: bound_plan.Operator
     column_names: tuple[str, ...]
@@ -30,6 +39,7 @@ class BoundQuery:
     """The text that each clock function returned while the query was bound."""
     label: str = ""
     """Names the statement, if the script has tables."""
+    variable_guards: tuple[VariableGuard, ...] = ()
 
 
 def read_clock(binder: Binder) -> dict[str, str]:

@@ -5,6 +5,7 @@ runs after most others, so its rule is applied to DuckDB's optimized plan over t
 """
 
 import re
+import sys
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -45,6 +46,8 @@ def find_reader_casts(
     (plan,) = binder.serialize_plan(query)["plans"]
     if has_variable_condition(plan) and any(_may_become_cast_list(node, csv_sources) for node in walk_plan(plan)):
         raise refuse_cast("a CSV column", "the value of a variable decides whether DuckDB casts the file's text")
+    if bounds and any(source.generated_column_names for source in csv_sources.values()) and _filters_by_variable(plan):
+        bounds = replace(bounds, max_scan_count=sys.maxsize)  # In EXPLAIN, no reader absorbs a filter on a placeholder.
     if bounds == CastBounds(0, 0):
         return {}
     # in_clause replaces a long IN list by a join, which stops a cast. A reader absorbs its file filters before that.
@@ -60,7 +63,7 @@ def find_reader_casts(
         )
     counts = _count_cast_columns(plan, casts, csv_sources)
     bounds = bounds or CastBounds(0, 0)
-    if any(_is_constant_variable(item) for items in select_lists for item in items):
+    if any(is_constant_variable(item) for items in select_lists for item in items):
         bounds = replace(bounds, min_column_count=0)  # EXPLAIN takes the variable's placeholder for a cast.
     if sum(counts) < bounds.min_column_count or sum(map(bool, counts)) > bounds.max_scan_count:
         raise refuse_cast("a CSV column", "DuckDB's plan does not show whether it casts the file's text")
@@ -74,10 +77,15 @@ def has_variable_condition(node: Any) -> bool:
     if not isinstance(node, dict):
         return False
     is_boolean = "expression_class" in node and node.get("return_type", {}).get("id") == "BOOLEAN"
-    return (is_boolean and _is_constant_variable(node)) or has_variable_condition(list(node.values()))
+    return (is_boolean and is_constant_variable(node)) or has_variable_condition(list(node.values()))
 
 
-def _is_constant_variable(expression: Json) -> bool:
+def _filters_by_variable(plan: Json) -> bool:
+    conditions = (node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_FILTER")
+    return VARIABLE_PREFIX in str(list(conditions))
+
+
+def is_constant_variable(expression: Json) -> bool:
     return not _find_references(expression) and VARIABLE_PREFIX in str(expression)
 
 
@@ -90,7 +98,7 @@ def _may_become_cast_list(node: Json, csv_sources: Mapping[str, Source]) -> bool
         scan = scan["children"][0]
     reads_csv = (scan.get("function_data") or {}).get("table") in csv_sources
     return reads_csv and any(
-        _is_column_cast(item) or (has_variable_condition(item) and _contains_column_cast(item))
+        _is_column_cast(item) or (has_variable_condition(item) and contains_column_cast(item))
         for item in node["expressions"]
     )
 
@@ -99,10 +107,10 @@ def _is_column_cast(node: Json) -> bool:
     return node.get("type") == "OPERATOR_CAST" and node["children"][0]["type"] == "BOUND_REF"
 
 
-def _contains_column_cast(node: Any) -> bool:
+def contains_column_cast(node: Any) -> bool:
     if isinstance(node, dict):
-        return _is_column_cast(node) or _contains_column_cast(list(node.values()))
-    return isinstance(node, list) and any(map(_contains_column_cast, node))
+        return _is_column_cast(node) or contains_column_cast(list(node.values()))
+    return isinstance(node, list) and any(map(contains_column_cast, node))
 
 
 def _count_cast_columns(
@@ -192,7 +200,7 @@ def _find_uniform_casts(select_list: Sequence[Json]) -> dict[int, ReaderCast | N
                 for child in node:
                     visit_node(child)
 
-    if all(item["type"] in ("BOUND_REF", "OPERATOR_CAST") and not _is_constant_variable(item) for item in select_list):
+    if all(item["type"] in ("BOUND_REF", "OPERATOR_CAST") and not is_constant_variable(item) for item in select_list):
         for item in select_list:
             visit_node(item, is_select_item=True)
     return casts if any(casts.values()) else {}
@@ -217,7 +225,7 @@ def _trace_columns(
 
 def _trace_scan(node: Json, csv_sources: Mapping[str, Source]) -> tuple[Json, list[int]]:
     """A CSV reader absorbs the deterministic filters on hive keys and file names, and a Top-N's optional filter."""
-    if node["type"] == "LOGICAL_FILTER" and not _calls_volatile_function(node["expressions"]):
+    if node["type"] == "LOGICAL_FILTER" and not calls_volatile_function(node["expressions"]):
         scan, columns = _trace_scan(node["children"][0], csv_sources)
         projection, references = node["projection_map"], [_find_references(item) for item in node["expressions"]]
     elif node["type"] == "LOGICAL_GET" and (node.get("function_data") or {}).get("table") in csv_sources:
@@ -255,10 +263,10 @@ def _find_references(node: Any) -> set[int]:
     return set().union(*map(_find_references, node)) if isinstance(node, list) else set()
 
 
-def _calls_volatile_function(node: Any) -> bool:
+def calls_volatile_function(node: Any) -> bool:
     match node:
         case {"qname": {"path": [*_, name]}} if name in _VOLATILE_NAMES:
             return True
         case dict():
-            return _calls_volatile_function(list(node.values()))
-    return isinstance(node, list) and any(map(_calls_volatile_function, node))
+            return calls_volatile_function(list(node.values()))
+    return isinstance(node, list) and any(map(calls_volatile_function, node))

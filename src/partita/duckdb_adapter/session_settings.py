@@ -10,7 +10,7 @@ from partita.model.errors import UnsupportedQueryError
 
 MACHINE_SETTINGS = ("timezone", "calendar")
 """Their defaults come from the machine, and a worker's may differ from the client's."""
-_SEMANTIC_SETTINGS = frozenset(
+SEMANTIC_SETTINGS = frozenset(
     {
         *MACHINE_SETTINGS,
         "default_null_order",
@@ -44,20 +44,20 @@ def is_semantic_setting(name: str) -> bool:
         raise UnsupportedQueryError(
             "SET default_collation", "it would also apply to internal keys", "write COLLATE after the columns"
         )
-    if name.lower() not in _SEMANTIC_SETTINGS | _RESOURCE_SETTINGS:
+    if name.lower() not in SEMANTIC_SETTINGS | _RESOURCE_SETTINGS:
         raise UnsupportedQueryError(f"SET {name}", "its effect on a partitioned run is unknown", "remove the statement")
-    return name.lower() in _SEMANTIC_SETTINGS
+    return name.lower() in SEMANTIC_SETTINGS
 
 
 def check_readable_setting(name: str) -> None:
     """The planner's connection has values of its own for the settings that do not affect results."""
-    if name.lower() not in _SEMANTIC_SETTINGS:
+    if name.lower() not in SEMANTIC_SETTINGS:
         raise UnsupportedQueryError(f"current_setting({name!r})", "it describes a single process", "use a constant")
 
 
 def copy_settings(source: duckdb.DuckDBPyConnection, target: duckdb.DuckDBPyConnection) -> None:
     """Sets those that affect results, if they differ. Some of them apply to the whole database of target."""
-    names = sorted(_SEMANTIC_SETTINGS)
+    names = sorted(SEMANTIC_SETTINGS)
     query = f"SELECT {', '.join(f'system.main.current_setting({name!r})::VARCHAR' for name in names)}"
     (values,), (target_values,) = (connection.execute(query).fetchall() for connection in (source, target))
     for name, value, target_value in zip(names, values, target_values, strict=True):

@@ -17,6 +17,7 @@ from partita.execution.scan.snapshot import open_version
 from partita.execution.scan.source_input import SourceRelation
 from partita.execution.stage_query import StageQuery
 from partita.files.interface import VersionMismatchError
+from partita.formats.scan_sql import describe_row_limit
 from partita.ir.expressions import format_attribute_prefix
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import BadFileError, DeniedFileError, PartitaError, PermanentTaskError
@@ -40,7 +41,7 @@ _ATTRIBUTE_NAME = re.compile(r"(?<=column )([a-z0-9_]*)_\d+\b")
 
 def diagnose_failure(error: PermanentTaskError, task: QueryTask, plan: Plan, context: TaskContext) -> PartitaError:
     """An error of the query itself keeps its type. A file that cannot be decoded gives a BadFileError."""
-    if isinstance(error, _LOCATED_ERRORS):
+    if isinstance(error, _LOCATED_ERRORS) or describe_row_limit() in str(error):
         return error
     for stage_input in plan.stages[task.stage_index].inputs:
         if isinstance(stage_input, ExchangeInput) or plan.sources[stage_input.source_index].is_replaced_table:

@@ -23,6 +23,8 @@ class Attribute:
     """Estimated number of distinct values before any filter."""
     member_widths: Mapping[str, float] = field(default_factory=dict, compare=False)
     """The widths of a stored struct's members, by lower-case name."""
+    is_order_key: bool = field(default=False, compare=False)
+    """It is a row id or a row number that the planner has added."""
 
     @cached_property
     def sql(self) -> str:

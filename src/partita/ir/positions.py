@@ -81,7 +81,7 @@ def build_row_group_start(position: Attribute) -> Call:
 def add_digest(
     operator: op.Operator, attributes: tuple[Attribute, ...], context: PlanContext
 ) -> tuple[op.Operator, Attribute]:
-    digest = Attribute(context.allocate_id(), "row_id", UHUGEINT, 16)
+    digest = Attribute(context.allocate_id(), "row_id", UHUGEINT, 16, is_order_key=True)
     value = build_call("md5_number", [build_sort_key(list(map(SortKey, attributes)))], digest.type)
     return op.extend_operator(operator, {digest: value}), digest
 
@@ -121,7 +121,7 @@ class _OriginTracer:
                 child, origin = self.trace_origin(operator.children[0])
                 return operator.replace_children([child, *operator.children[1:]]), origin
             case op.Constant() if operator.row_count > 1:
-                number = Attribute(self.context.allocate_id(), "row_number", BIGINT, 8)
+                number = Attribute(self.context.allocate_id(), "row_number", BIGINT, 8, is_order_key=True)
                 sql = f"(SELECT *, row_number() OVER () FROM {operator.sql})"
                 return replace(operator, outputs=(*operator.outputs, number), sql=sql), (number,)
             case op.Join(kind="inner" | "left", asof_condition=None) if not self.must_be_unique:

@@ -37,7 +37,7 @@ from partita.ir.expressions import (
 from partita.ir.positions import add_digest, add_ordinal, add_row_id, add_source_order
 from partita.ir.recursion import Recursion
 from partita.ir.sharing import has_free_domain, list_open_recursion_ids, read_shared_attribute, walk_plan
-from partita.ir.types import BIGINT, BLOB, UHUGEINT
+from partita.ir.types import BIGINT, BLOB
 from partita.ir.uniqueness import is_lookup_join, is_reverse_lookup_join
 from partita.model import thresholds
 from partita.model.plan import POSITION_COLUMN
@@ -84,9 +84,9 @@ def add_table_order(operator: op.Operator, context: PlanContext) -> _OrderedRows
 
 
 def is_order_key(attribute: Attribute) -> bool:
-    """Whether attribute looks like a sort key that the planner has added. Only a size limit may depend on it."""
-    is_number = (attribute.name, attribute.type) in (("row_id", UHUGEINT), ("row_number", BIGINT))
-    return is_number or attribute.name in (POSITION_COLUMN, op.ORDINAL_NAME, IMPLICIT_ORDER_NAME, STATED_ORDER_NAME)
+    """Whether attribute is a sort key that the planner has added."""
+    reserved_names = POSITION_COLUMN, op.ORDINAL_NAME, IMPLICIT_ORDER_NAME, STATED_ORDER_NAME
+    return attribute.is_order_key or attribute.name in reserved_names
 
 
 def remove_table_marks(root: op.Operator, context: PlanContext) -> op.Operator:
@@ -138,7 +138,7 @@ def _add_total_order(operator: op.Operator, context: PlanContext) -> _OrderedRow
             return operator, (SortKey(row_id),)
         case Recursion():
             call = WindowCall(AggregateCall("row_number", (), BIGINT), ())
-            number = context.create_attribute("row_number", call)
+            number = replace(context.create_attribute("row_number", call), is_order_key=True)
             return op.Window(operator, (), {number: call}), (SortKey(number),)
         case op.SharedScan():
             return _order_shared_scan(operator, _add_total_order, context)

@@ -89,6 +89,7 @@ class RetentionManager:
                 policy == "reuse",
                 self._table_path,
                 policy != "purge",
+                str(self._graph.run_mismatch or "a file is lost or damaged") if stage.lost_paths else "",
             )
             self._requests.issue(SelectRuns(self._job_id, scan, request), self._context.now)
 

@@ -36,7 +36,7 @@ _SCALAR_CONDITIONS = {
     f"THEN {_VARIANT_CHECK_NAME}({{0}}, {{0}}::JSON) END",
 }
 """By type id, the condition under which DuckDB changes the value {0}."""
-_ARROW_CONDITIONS = {
+ARROW_CONDITIONS = {
     "interval": f"abs(hour({{0}})) > {2**63 // (3600 * 10**9)}",
     "time with time zone": "timezone({0}) <> 0",
     "uhugeint": f"{{0}} >= '{2**127}'::UHUGEINT",
@@ -151,9 +151,9 @@ def _format_macro(
     function: PythonFunction, name: str, types: Sequence[DuckDBPyType], format_call: Callable[[str, Sequence[str]], str]
 ) -> str | None:
     """format_call receives the SQL of the first inexact value's text, and the names of the arguments."""
-    conditions = _SCALAR_CONDITIONS if function.kind == "scalar" else _ARROW_CONDITIONS
+    conditions = _SCALAR_CONDITIONS if function.kind == "scalar" else ARROW_CONDITIONS
     names = [f"__partita_argument_{index}" for index in range(len(types))]
-    if not (inexact_text := _format_inexact_text(list(zip(names, types, strict=True)), conditions)):
+    if not (inexact_text := format_inexact_text(list(zip(names, types, strict=True)), conditions)):
         return None
     parameters = [f"{item}_expression" for item in names]
     casts = [f"CAST({parameter} AS {data_type})" for parameter, data_type in zip(parameters, types, strict=True)]
@@ -171,7 +171,7 @@ def _is_inexact_variant(value: Any, document: Any) -> bool:
     return isinstance(value, date | time | timedelta) and bool(_INEXACT_TEXT.search(document))
 
 
-def _format_inexact_text(values: Sequence[tuple[str, DuckDBPyType]], conditions: dict[str, str]) -> str | None:
+def format_inexact_text(values: Sequence[tuple[str, DuckDBPyType]], conditions: dict[str, str]) -> str | None:
     """values are SQL expressions with their types. Returns SQL for the text of the first inexact one, at any depth."""
     texts: list[str | None] = []
     for value, data_type in values:
@@ -180,10 +180,10 @@ def _format_inexact_text(values: Sequence[tuple[str, DuckDBPyType]], conditions:
         elif data_type.id in ("list", "array", "map"):
             lists = {"child": value, "key": f"map_keys({value})", "value": f"map_values({value})"}
             for role, child in get_children(data_type).items():
-                if role in lists and (text := _format_inexact_text([("__partita_item", child)], conditions)):
+                if role in lists and (text := format_inexact_text([("__partita_item", child)], conditions)):
                     texts.append(f"list_aggregate(list_transform({lists[role]}, lambda __partita_item: {text}), 'min')")
         elif data_type.id in ("struct", "tuple", "union"):
-            texts.append(_format_inexact_text(_list_members(value, data_type), conditions))
+            texts.append(format_inexact_text(_list_members(value, data_type), conditions))
     return f"coalesce({', '.join(filter(None, texts))})" if any(texts) else None
 
 

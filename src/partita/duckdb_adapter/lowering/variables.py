@@ -3,24 +3,61 @@
 An operand such as b.id + getvariable('step') then reads one input, so it can be a join key.
 """
 
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
-from partita.duckdb_adapter.bound_expressions import COMPARISON_OPERATORS, refuse_construct
+from partita.duckdb_adapter.bound_expressions import COMPARISON_OPERATORS, ExpressionReader, refuse_construct
+from partita.duckdb_adapter.bound_query import VariableGuard
 from partita.duckdb_adapter.function_properties import can_fail, is_volatile
 from partita.duckdb_adapter.lowering.relation import Relation
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
+    TRUE,
     Attribute,
     Call,
     Expression,
+    build_call,
+    build_case,
+    build_cast,
+    build_formula,
+    build_string,
     build_total_predicate,
     contains_python_call,
     find_attributes,
     split_conjuncts,
     substitute_attributes,
 )
-from partita.ir.operators import Filter, Join, Operator, filter_operator
+from partita.ir.operators import Filter, Join, Operator, Project, filter_operator
 from partita.ir.sharing import make_repeatable
+from partita.ir.types import BOOLEAN, ScalarType
+
+_GUARD_MESSAGE = (
+    "a variable from a table, or an expression of such variables, is {value}. For that value DuckDB casts or checks "
+    "other columns of a CSV file, which Partita cannot plan before the job runs. Store the file's rows in a table "
+    "first, or state the column's type in the reader instead of a cast."
+)
+
+
+def add_variable_guards(
+    tables: Mapping[int, Relation], guards: Sequence[VariableGuard], reader: ExpressionReader, context: PlanContext
+) -> dict[int, Relation]:
+    """Returns tables with each guard in the query of its first variable, so that it also applies to an empty scan."""
+    result = dict(tables)
+    for guard in guards:
+        first_index, *other_indexes = guard.variable_indexes
+        rows, attributes = result[first_index].operator, result[first_index].attributes
+        reader.variables = {first_index: attributes[0]}
+        for index in other_indexes:
+            result[index] = replace(result[index], operator=make_repeatable(result[index].operator, context))
+            other = result[index].copy(context)
+            rows, reader.variables[index] = Join(rows, other.operator, "inner"), other.attributes[0]
+        expression = reader.read_scalar(guard.expression, ())
+        for value in ("NULL" if value is None else str(value) for value in guard.values):
+            is_other = build_total_predicate(build_formula(f"{{0}} IS DISTINCT FROM {value}", [expression], BOOLEAN))
+            error = build_call("error", [build_string(_GUARD_MESSAGE.format(value=value))], ScalarType.NULL)
+            rows = Filter(rows, (build_case([(is_other, TRUE)], build_cast(error, BOOLEAN)),))
+        result[first_index] = replace(result[first_index], operator=Project(rows, attributes, {}))
+    return result
 
 
 def join_condition_variables(operator: Operator, values: dict[Attribute, Relation], context: PlanContext) -> Operator:

@@ -94,6 +94,8 @@ class JobGraph:
         self.completed_sets: deque[TaskSet] = deque()
         """Their results were verified since the caller last emptied this."""
         self.integrity_error: IntegrityError | None = None
+        self.run_mismatch: IntegrityError | None = None
+        """It has discarded the retained runs that the task set reads, instead of failing the job."""
         self.is_outdated = False
         """A recomputation has changed the files that the compaction tasks index, or has ended a recursion earlier."""
         self.has_loaded_tasks = False
@@ -472,7 +474,9 @@ class JobGraph:
 
     def _apply_result(self, task_set: TaskSet, result: SetResult | IntegrityError) -> None:
         if isinstance(result, IntegrityError):
-            if not topology.discard_consumed_runs(task_set, self.retained_stages):
+            if topology.discard_consumed_runs(task_set, self.retained_stages):
+                self.run_mismatch = result
+            else:
                 self.integrity_error = result
         else:
             task_set.result = result

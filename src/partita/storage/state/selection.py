@@ -1,5 +1,6 @@
 """A job's choice of the runs that one stage reuses. It is committed before any task of the stage is planned."""
 
+import logging
 import zlib
 from collections.abc import Sequence
 from contextlib import suppress
@@ -19,6 +20,7 @@ from partita.storage.state.matching import ListedFiles, RunMatch, choose_compact
 from partita.storage.state.runs import format_table_marker, read_runs
 from partita.storage.state.store import StateStore
 
+_logger = logging.getLogger(__name__)
 _MAX_GENERATION_COUNT = 4
 """After this many selections whose runs were lost, the stage scans all files."""
 
@@ -61,6 +63,8 @@ class SelectionRequest(NamedTuple):
     output_table_path: str
     may_compact: bool = True
     """False in a purge, whose own runs of results are the only ones that it keeps."""
+    discard_reason: str = ""
+    """Why this generation discards more runs than the previous one."""
 
 
 def format_selection_name(stage_name: str, generation: int) -> str:
@@ -82,6 +86,9 @@ def compute_listing_digest(listed: ListedFiles, runs: Sequence[SelectedRun]) -> 
 @translate_storage_errors()
 def commit_selection(store: JobStore, request: SelectionRequest, listed: ListedFiles | None) -> RunSelection:
     """Return the winner, which may be another driver's."""
+    if request.discard_reason:
+        fields = {"job_id": store.job_id, "runs": request.discarded_names, "reason": request.discard_reason}
+        _logger.warning("retained runs discarded", extra=fields)
     selection = RunSelection(request.generation, request.discarded_names)
     matches = _claim_runs(store, request, listed)
     if listed is None:

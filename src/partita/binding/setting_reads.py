@@ -1,0 +1,43 @@
+"""Refuses current_setting where no plan shows it: in SQL that query() computes, and in what the binder evaluates."""
+
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any
+
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.plan_scans import find_plan_scans
+from partita.duckdb_adapter.session_settings import SEMANTIC_SETTINGS, check_readable_setting
+from partita.ir.quoting import quote_string_list
+from partita.model.errors import PlanningError
+
+_PREFIX = "__partita_unreadable_"
+_SHADOWING_MACRO = (
+    "CREATE MACRO IF NOT EXISTS current_setting(name) AS system.main.current_setting(CASE WHEN "
+    f"system.main.list_contains({quote_string_list(sorted(SEMANTIC_SETTINGS))}, system.main.lower(name)) "
+    f"THEN name ELSE '{_PREFIX}' || name END)"
+)
+"""The binder rejects an unknown setting, and TRY cannot suppress that."""
+
+
+def check_setting_reads(query: str, binder: Binder) -> None:
+    """No transaction may be open. Any other error of query recurs when it is bound."""
+    try:
+        find_plan_scans(query, binder, _SHADOWING_MACRO)
+    except PlanningError as error:
+        if match := re.search(rf"{_PREFIX}(\w*)", str(error)):
+            check_readable_setting(match[1])
+    plan = None
+    with suppress(PlanningError):
+        plan = binder.serialize_plan(query)
+    for name in _list_setting_names(plan):  # A call that names the catalog system bypasses the macro.
+        check_readable_setting(name)
+
+
+def _list_setting_names(node: Any) -> Iterator[str]:
+    match node:
+        case {"qname": {"path": [*_, "current_setting"]}, "children": [{"value": {"value": str(name)}}]}:
+            yield name
+        case dict() | list():
+            for child in node.values() if isinstance(node, dict) else node:
+                yield from _list_setting_names(child)
