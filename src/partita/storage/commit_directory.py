@@ -75,7 +75,8 @@ def create_staging_directory(
     for parent in [directory.path] if directory else [store.job_directory, *[store.record_directory] * overwrite]:
         create_glob_guard(storage, f"{parent}/{layout.GUARD_DIRECTORY}")
     if has_link_permit:
-        storage.create_directory(f"{store.job_directory}/{layout.format_link_permit_name(commit_id)}")
+        storage.create_directory(permit := f"{store.job_directory}/{layout.format_link_permit_name(commit_id)}")
+        storage.create_directory(f"{permit}/entry")  # Attempts expect that the permit cannot be removed.
     # Created here, it inherits the group and default ACL of a local run's output parent, and a rename keeps them.
     storage.create_directory(f"{store.job_directory}/{name}")
     if directory is None:

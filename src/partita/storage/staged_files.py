@@ -42,12 +42,11 @@ def link_files(job_directory: Storage, staging: StagingDirectory, files: Mapping
                 _create_partition(job_directory, staging_path, name)
                 job_directory.link(files[name].path, f"{staging_path}/{name}")
 
-    # A cached entry would lead a late attempt into the published output, but no cache can answer a mkdir. If this one
-    # succeeds, the files exist before the driver removes the permit, after which it removes those of losing attempts.
-    probe_path = f"{layout.format_link_permit_name(staging.commit_id)}/{job_directory.generate_token()}"
+    # A cached entry would lead a late attempt into the published output. If the permit exists, so do the files before
+    # the driver removes the permit, after which it removes those of losing attempts.
     try:
-        job_directory.create_directory(probe_path)
-        job_directory.remove_directory(probe_path)
+        if not _has_link_permit(job_directory, staging.commit_id):
+            return
         _link_text_guards(job_directory, staging_path, files)
     except FileNotFoundError:
         return
@@ -105,6 +104,18 @@ def list_directories(root: str, names: Iterable[str]) -> list[str]:
             directories.add(f"{root}/{partition}")
             partition = posixpath.dirname(partition)
     return sorted(directories)
+
+
+def _has_link_permit(job_directory: Storage, commit_id: str) -> bool:
+    """No cache can answer an rmdir, and one that fails on the permit's entry costs the file service no change."""
+    try:
+        job_directory.remove_directory(layout.format_link_permit_name(commit_id))
+    except OSError as error:
+        if error.errno in (errno.ENOTEMPTY, errno.EEXIST):
+            return True
+        if error.errno != errno.ENOENT:
+            raise
+    return False
 
 
 def _get_guard_path(staging_path: str) -> str:
