@@ -37,8 +37,8 @@ The details behind [saved-work.md](../docs/internals/saved-work.md), for format 
 If the last stage has 64 tasks or more, or writes a table on a network mount, each winning attempt links its files into a *staging directory*. The driver then:
 
 1. Renames the directory, so that no further link finds it.
-2. Removes the links of recomputed or compacted files, and the files of losing attempts. An attempt links only after it has created a
-   directory in `link-permit-COMMIT`, which the driver removes first, so no cached entry can lead it into the output.
+2. Removes the links of recomputed or compacted files, and the files of losing attempts. An attempt links only after the file service has
+   [refused to remove](metadata-changes.md#the-link-permit) `link-permit-COMMIT`, which the driver removes first, so no cached entry can lead it into the output.
 3. Links what is missing, and reads back the footers of those files and of 64 others. After one mismatch it checks all, and their
    tasks run again. Of an output of up to 16 MiB and 64 files, it checks every byte.
 4. Adds `_manifest.json` and fsyncs.

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from partita.storage.posix import PosixStorage
+from partita.storage.records import read_task_content
 from tests.support.cluster import TIMEOUT_SECONDS, Node, assert_no_integrity_failure, wait_until
 from tools.chaos import workload
 from tools.chaos.node_logs import read_node_events
@@ -73,7 +74,7 @@ class MooseFsCluster:
 
     def list_exchange_files(self) -> list[Path]:
         records = [
-            json.loads(PosixStorage(path.parent).read_record(path.name).partition(b"\n")[2])
+            json.loads(read_task_content(PosixStorage(path.parent), path.name).partition(b"\n")[2])
             for path in self.job_directory.glob("*.task")
         ]
         files = [record["result"].get("exchange_file") for record in records]

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import random
 from pathlib import Path
 
 import pytest
@@ -14,7 +15,7 @@ from partita.storage.posix import PosixStorage
 from tests.support.intercepted_storage import fail_after, fail_before, intercept_once, run_before
 from tests.support.jobs import build_manifest
 
-LARGE_SPLIT = TaskSplit("s0", 0, bytes(4000))
+LARGE_SPLIT = TaskSplit("s0", 0, random.Random(0).randbytes(4000))
 
 
 @pytest.fixture(autouse=True)
@@ -60,12 +61,35 @@ def test_file_system_that_refuses_the_symlink_gets_a_regular_file(storage, store
     assert get_record_path(store).is_file()
 
 
-def test_truncated_inline_record_is_corrupt(store):
-    store.commit_task(build_manifest("s0", "a"))
+@pytest.mark.parametrize("record", [build_manifest("s0", "a"), TaskSplit("s0", 0, bytes(4000))], ids=["plain", "zlib"])
+def test_truncated_inline_record_is_corrupt(store, record):
+    store.commit_task(record)
+    assert store.read_task_record("s0", 0) == record
     target = os.readlink(path := get_record_path(store))
     path.unlink()
     path.symlink_to(target[:-1])
     assert store.commit_task(build_manifest("s0", "b")).winner == CorruptTaskRecord("s0", 0)
+
+
+@pytest.mark.parametrize(
+    ("content", "is_inline"),
+    [(b"0,5", True), (b"\0zlib ", True), (b"0,5," * 8000, True), (random.Random(0).randbytes(4080), False)],
+    ids=["plain", "binary", "compressible", "large"],
+)
+def test_adaptive_record_is_inline_if_it_fits(store, content, is_inline):
+    assert store.commit_adaptive_record("stage", content) == content
+    (path,) = get_record_path(store).parent.glob("*.adaptive")
+    assert path.is_symlink() == is_inline
+    assert store.commit_adaptive_record("stage", b"other") == content
+    assert store.load_saved_work().adaptive_records == {"stage": content}
+
+
+def test_record_of_each_size_near_the_inline_limit_is_stored(store):
+    for size_bytes in range(3190, 3240):
+        content = bytes(1) + random.Random(size_bytes).randbytes(size_bytes)
+        assert store.commit_adaptive_record(str(size_bytes), content) == content
+        assert store.commit_adaptive_record(str(size_bytes), b"") == content
+    assert {path.is_symlink() for path in get_record_path(store).parent.glob("*.adaptive")} == {False, True}
 
 
 def test_late_attempt_cannot_undo_cleanup(storage, store):

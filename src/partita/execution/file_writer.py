@@ -17,6 +17,7 @@ from partita.execution.write_verifier import WriteVerifier
 from partita.files.posix.direct_io import bypass_page_cache
 from partita.files.posix.file_systems import is_moosefs_device
 
+_FUTURE_SECONDS = 86_400
 _Buffer = tuple[memoryview, ExitStack]
 """Closing the stack returns the memory."""
 
@@ -52,6 +53,7 @@ class DurableFileWriter(ExitStack):
         self._verifier = WriteVerifier(path, self.descriptor, is_output, self._threads)
         self._pending_write: Future[None] | None = None
         self._first_write_time: float | None = None
+        self._has_future_time = False
 
     def write(self, data: bytes) -> None:
         self._hash.update(data)
@@ -76,7 +78,7 @@ class DurableFileWriter(ExitStack):
         first_write_time = self._first_write_time or time.monotonic()
         self._write_fully(self._buffer[0][: self.size_bytes % BUFFER_BYTES])
         # MooseFS would report the last write's time later, and a job that reads the file would fail.
-        if self._is_output:
+        if self._is_output or self._has_future_time:
             os.utime(self.descriptor)
         os.fsync(self.descriptor)
         if time.monotonic() - first_write_time >= trusted_seconds:
@@ -91,6 +93,10 @@ class DurableFileWriter(ExitStack):
                 self._buffer_permits = None
         self._full_buffers.append(self._buffer)
         if not (self.size_bytes % CHUNK_BYTES and self._acquire_permit()):
+            if self._buffer_permits and not self._has_future_time:
+                # Otherwise the master logs a new modification time for each second with a write.
+                os.utime(self.descriptor, (future_time := time.time() + _FUTURE_SECONDS, future_time))
+                self._has_future_time = True
             self._start_write()
         lease = self._resources.enter_context(ExitStack())
         self._buffer = lease.enter_context(borrow_buffer()), lease

@@ -94,6 +94,13 @@ class JobStore:
             raise EarlierReleaseError(self.job_id)
         return self._read_submitted_record(layout.PLAN_NAME, Plan)
 
+    def read_running_plan(self) -> Plan:
+        """For a job that a driver of this release runs. It spares each worker's mount the open of the specification."""
+        try:
+            return self._read_submitted_record(layout.PLAN_NAME, Plan)
+        except (JobNotFoundError, StorageUnavailableError):  # The mount may have cached an earlier job's directory.
+            return self.read_plan()
+
     def read_listings(self) -> tuple[PackedListing, ...]:
         """Only for a job of this release. gc removes the listings of a finished job."""
         return decode_listings(*self._read_listing_record())
@@ -130,10 +137,8 @@ class JobStore:
             reach_crash_point(CrashPoint.TASK_BEFORE_WRITE)
         data = encode_record(record)
         name = self._format_name(record.task_id, record.generation, layout.TASK_SUFFIX)
-        arguments = (self.storage, f"{self.job_directory}/{name}", data, _TASK_CRASH_POINTS[type(record)])
         try:
-            if (winner := try_create_inline(*arguments)) is None:
-                winner = create_exclusively(*arguments, read_winner=read_task_content)
+            winner = self._create_record(name, data, _TASK_CRASH_POINTS[type(record)])
         except FileExistsError:
             return _HIDDEN_RECORD_COMMIT
         except OSError as error:
@@ -165,8 +170,7 @@ class JobStore:
         crash_points = (CrashPoint.ADAPTIVE_BEFORE_LINK, CrashPoint.ADAPTIVE_AFTER_LINK)
         for generation in range(_MAX_ADAPTIVE_GENERATION_COUNT):
             record_name = self._format_name(name, generation, layout.ADAPTIVE_SUFFIX)
-            path, data = f"{self.job_directory}/{record_name}", frame_payload(content)
-            winner = create_exclusively(self.storage, path, data, crash_points, read_winner=read_recomputable_record)
+            winner = self._create_record(record_name, frame_payload(content), crash_points)
             with suppress(*RECOMPUTABLE_RECORD_ERRORS):
                 return unframe_payload(record_name, winner)
         raise CorruptRecordError(f"{self.job_directory}/{record_name}", "and so is each earlier generation")
@@ -312,6 +316,12 @@ class JobStore:
     def _read_listing_record(self) -> tuple[str, bytes]:
         with self.open_record_directory() as directory:
             return f"{self.record_directory}/{layout.LISTINGS_NAME}", directory.read_file(layout.LISTINGS_NAME)
+
+    def _create_record(self, name: str, data: bytes, crash_points: tuple[CrashPoint, CrashPoint]) -> bytes:
+        """Compete for a name in the job directory, and return the winner's content."""
+        arguments = (self.storage, f"{self.job_directory}/{name}", data, crash_points)
+        winner = try_create_inline(*arguments)
+        return create_exclusively(*arguments, read_winner=read_task_content) if winner is None else winner
 
     def _get_submission_id(self) -> str:
         return self.submission_id or self.read_spec().submission_id

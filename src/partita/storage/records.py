@@ -1,5 +1,6 @@
 """The stored form of a record, and the one primitive that safety rests on: exclusive create of a complete record."""
 
+import base64
 import errno
 import math
 import posixpath
@@ -26,6 +27,9 @@ _ZLIB_HEADER = b"\x78\x01"
 _LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
 _UNREADABLE_AFTER_READ_COUNT = 3
 _MAX_INLINE_BYTES = 4080
+_MAX_COMPRESSIBLE_BYTES = 8 * _MAX_INLINE_BYTES
+_COMPRESSED_PREFIX = b"zlib "
+"""Of an inline record whose content follows in Base85."""
 _NO_INLINE_ERRNOS = (errno.ENAMETOOLONG, *NO_SYMLINK_ERRNOS)
 """An NFS server on XFS allows 1,024 bytes."""
 RECOMPUTABLE_RECORD_ERRORS = (CorruptRecordError, FormatVersionError)
@@ -117,13 +121,13 @@ def try_create_inline(
 
     Return None on a local file system, and if a symbolic link cannot hold data.
     """
-    if len(data) > _MAX_INLINE_BYTES or b"\0" in data or not storage.may_cache_entries():
+    if not storage.may_cache_entries() or (content := _encode_inline(data)) is None:
         return None
     directory_path, name = posixpath.split(path)
     with storage.open_directory(directory_path) as directory:
         reach_crash_point(crash_points[0])
         try:
-            directory.create_inline_record(name, data)
+            directory.create_inline_record(name, content)
         except OSError as error:
             if error.errno in _NO_INLINE_ERRNOS:
                 return None
@@ -135,9 +139,22 @@ def try_create_inline(
     return data
 
 
+def _encode_inline(data: bytes) -> bytes | None:
+    if len(data) <= _MAX_INLINE_BYTES and b"\0" not in data:
+        return data
+    if len(data) > _MAX_COMPRESSIBLE_BYTES or 5 * len(compressed := zlib.compress(data)) > 4 * _MAX_INLINE_BYTES:
+        return None
+    content = _COMPRESSED_PREFIX + base64.b85encode(compressed)
+    return content if len(content) <= _MAX_INLINE_BYTES else None
+
+
 def read_task_content(directory: Storage, name: str) -> bytes | None:
     """Like read_recomputable_record, for a record that may be inline."""
-    return read_unless_lost(directory, lambda: directory.read_record(name))
+    content = read_unless_lost(directory, lambda: directory.read_record(name))
+    if content and content.startswith(_COMPRESSED_PREFIX):
+        with suppress(ValueError, zlib.error):  # The content then has no valid header.
+            return zlib.decompress(base64.b85decode(content.removeprefix(_COMPRESSED_PREFIX)))
+    return content
 
 
 def read_recomputable_record(directory: Storage, name: str, offset: int = 0) -> bytes | None:

@@ -206,7 +206,7 @@ def _load_plan(storage_directory: str, job_id: str, submission_id: str) -> Plan:
     storage = PosixStorage(storage_directory)
     apply_shared_umask(storage)
     store = JobStore(storage, job_id, submission_id)
-    plan = store.read_plan()
+    plan = store.read_running_plan()
     if plan.engine_version != duckdb.__version__:
         # Versions may hash keys differently, so their tasks must not exchange rows.
         raise errors.PermanentTaskError(
