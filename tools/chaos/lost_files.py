@@ -12,6 +12,8 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from partita.storage.posix import PosixStorage
+from partita.storage.records import decode_inline
 from tools.chaos.history import Event, Execution, LostFile, UnavailableFile
 from tools.chaos.retention import get_retained_path
 
@@ -58,7 +60,7 @@ def find_lost_files(retained_directory: Path, events: Sequence[Event]) -> Iterat
 
 def _read_retained_file(path: Path) -> bytes:
     """A small task record is the target of a symbolic link."""
-    return os.readlink(bytes(path)) if path.is_symlink() else path.read_bytes()
+    return decode_inline(PosixStorage(path.parent).read_record(path.name)) if path.is_symlink() else path.read_bytes()
 
 
 def _has_other_lineage(record: bytes, next_record_path: Path) -> bool:

@@ -150,8 +150,11 @@ def _encode_inline(data: bytes) -> bytes | None:
 
 def read_task_content(directory: Storage, name: str) -> bytes | None:
     """Like read_recomputable_record, for a record that may be inline."""
-    content = read_unless_lost(directory, lambda: directory.read_record(name))
-    if content and content.startswith(_COMPRESSED_PREFIX):
+    return read_unless_lost(directory, lambda: decode_inline(directory.read_record(name)))
+
+
+def decode_inline(content: bytes) -> bytes:
+    if content.startswith(_COMPRESSED_PREFIX):
         with suppress(ValueError, zlib.error):  # The content then has no valid header.
             return zlib.decompress(base64.b85decode(content.removeprefix(_COMPRESSED_PREFIX)))
     return content
