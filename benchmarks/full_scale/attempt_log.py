@@ -27,6 +27,8 @@ class LoggedAttempt(NamedTuple):
     read_bytes: int = 0
     written_bytes: int = 0
     """These two count exchange files."""
+    change_count: int = 0
+    """Of metadata, by MetadataServer."""
 
     @property
     def finished_at(self) -> float:
@@ -94,6 +96,7 @@ def summarize_sets(attempts: list[LoggedAttempt]) -> list[list[object]]:
             round(max(item.finished_at for item in items) - origin, 1),
             round(sum(item.seconds for item in items) / len(items), 1),
             sum(item.open_count for item in items),
+            sum(item.change_count for item in items),
             round(sum(item.read_bytes for item in items) / 1e12, 2),
             round(sum(item.written_bytes for item in items) / 1e12, 2),
         ]
@@ -101,4 +104,15 @@ def summarize_sets(attempts: list[LoggedAttempt]) -> list[list[object]]:
     ]
 
 
-SET_COLUMNS = ("Set", "Tasks", "First start", "Last start", "End", "Mean, s", "Opens", "TB read", "TB written")
+SET_COLUMNS = (
+    "Set",
+    "Tasks",
+    "First start",
+    "Last start",
+    "End",
+    "Mean, s",
+    "Opens",
+    "Changes",
+    "TB read",
+    "TB written",
+)

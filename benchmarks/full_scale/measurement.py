@@ -82,6 +82,7 @@ def measure_scenario(scenario: Scenario, directory: Path, process_count: int, ni
             timed_driver.__file__,
             str(scenario.time_scale),
             str(scenario.lookup_seconds),
+            str(scenario.changes_per_second or 0),
         ]
         cluster.start_driver(*_DRIVER_ARGUMENTS).wait_for_log("became the active driver")
         cluster.start_driver(*_DRIVER_ARGUMENTS).wait_for_log("standing by")

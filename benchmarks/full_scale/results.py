@@ -141,10 +141,16 @@ class ResultModel:
     def _get_position_range(self, exchange_index: int) -> KeyRange:
         return KeyRange(0, self._scenario.file_count * self._scenario.row_groups_per_file)
 
+    def _get_file_bytes(self, source_index: int) -> int:
+        source = self._plan.sources[source_index]
+        return source.estimated_bytes // source.file_count
+
     def _build_row_groups(self, source_index: int) -> RowGroups:
         source, count = self._plan.sources[source_index], self._scenario.row_groups_per_file
         row_counts = (source.estimated_row_count // source.file_count // count,) * count
-        sizes = (self._generator.normal(1, 0.04, count) * self._scenario.file_bytes / count).astype(int).tolist()
+        sizes = (
+            (self._generator.normal(1, 0.04, count) * self._get_file_bytes(source_index) / count).astype(int).tolist()
+        )
         return RowGroups.pack(row_counts, sizes)
 
     def _build_snapshot(self, source_index: int, path: str) -> FileSnapshot:
@@ -152,7 +158,7 @@ class ResultModel:
         footer_hash = xxhash.xxh3_64_hexdigest(path.encode())
         if (key := (source_index, footer_hash[:2])) not in self._row_groups:
             self._row_groups[key] = self._build_row_groups(source_index)
-        return FileSnapshot(path, self._scenario.file_bytes, "", footer_hash, self._row_groups[key])
+        return FileSnapshot(path, self._get_file_bytes(source_index), "", footer_hash, self._row_groups[key])
 
     def _build_query_result(self, task: QueryTask, attempt_id: str) -> TaskResult:
         stage = self._plan.stages[task.stage_index]

@@ -20,7 +20,6 @@ from partita.planner.planner import plan_job
 from partita.sources.resolve import resolve_source
 from partita.storage.submission import build_job_spec
 
-_PAGE_FILES_PER_BLOCKLIST_FILE = 100
 _STEPS = (Step("selected rows", (), (0,)), Step(COMPARISON_STEP_NAME, (0,), (0,)))
 """Invented rows have no fingerprints, so the ledger keeps only the count that the commit of a refresh checks."""
 _EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -33,6 +32,9 @@ class Scenario:
     file_count: int = 600_000
     file_bytes: int = 333_333_333
     row_groups_per_file: int = 17
+    page_files_per_blocklist_file: int = 100
+    blocklist_file_bytes: int | None = None
+    """None is file_bytes."""
     job_count: int = 1
     has_common_input: bool = True
     """All jobs read the same files, and so share their reads."""
@@ -59,6 +61,8 @@ class Scenario:
     """Divides fetch_stage_seconds, and the durations from which the scheduler splits tasks."""
     opens_per_second: float | None = None
     """If set, attempts wait for a metadata server of this rate, and for the next two latencies."""
+    changes_per_second: float | None = None
+    """If set, that server also syncs each change, and the first open of a file on a worker is one."""
     lookup_seconds: float = 0.0
     fsync_seconds: float = 0.0
     job_timeout_seconds: float = 900.0
@@ -105,6 +109,16 @@ SCENARIOS = {
     "refresh": replace(_TABLE, nights=(1, 2)),
     "night-30": replace(_TABLE, nights=(1, 2, 14, 20, *range(24, 31))),
     "slow-storage": replace(_MEASURED_CLUSTER, opens_per_second=8000, lookup_seconds=0.004, fsync_seconds=0.5),
+    "durable-master": replace(
+        _MEASURED_CLUSTER,
+        page_files_per_blocklist_file=4,
+        blocklist_file_bytes=880_000,
+        slot_count=2,
+        opens_per_second=8000,
+        changes_per_second=700,
+        lookup_seconds=0.004,
+        fsync_seconds=0.2,
+    ),
     "500-tb": Scenario(file_count=1_000_000, file_bytes=500_000_000),
     "petabyte": replace(
         _LARGE_CLUSTER,
@@ -140,8 +154,9 @@ def plan_scaled_job(
     def resolve_scaled_source(*arguments):
         source, (sample_file, *_) = resolve_source(*arguments)
         name = Path(sample_file.path).parent.name
-        file_count = scenario.file_count // (1 if name == "pages" else _PAGE_FILES_PER_BLOCKLIST_FILE)
-        size_bytes = file_count * scenario.file_bytes
+        file_count = scenario.file_count // (1 if name == "pages" else scenario.page_files_per_blocklist_file)
+        file_bytes = scenario.file_bytes if name == "pages" else scenario.blocklist_file_bytes or scenario.file_bytes
+        size_bytes = file_count * file_bytes
         row_count = source.estimated_row_count * size_bytes // source.estimated_bytes
         source = msgspec.structs.replace(
             source,
@@ -151,7 +166,7 @@ def plan_scaled_job(
             estimated_row_count=row_count,
             row_groups_per_file=scenario.row_groups_per_file,
         )
-        version = ObjectVersion(scenario.file_bytes, "")
+        version = ObjectVersion(file_bytes, "")
         first_index = (night - 1) * scenario.new_file_count * file_count // scenario.file_count
         paths = (f"{input_directory}/{name}/part-{first_index + i:07}.parquet" for i in range(file_count))
         return source, tuple(msgspec.structs.replace(sample_file, path=path, planned_version=version) for path in paths)

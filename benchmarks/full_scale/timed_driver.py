@@ -13,6 +13,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from partita.scheduler import config, resizing
+from partita.storage import moosefs
 
 DELAY_MESSAGE = "event loop delayed"
 _TICK_SECONDS = 0.01
@@ -34,18 +35,20 @@ async def _run_with_monitor(coroutine) -> None:
     monitor.cancel()
 
 
-def _configure_scheduler(time_scale: float, lookup_seconds: float) -> None:
+def _configure_scheduler(time_scale: float, lookup_seconds: float, changes_per_second: float) -> None:
     """Storage counts as remote, so that jobs share their reads."""
     build_config, max_seconds = config.build_config, config.SchedulerConfig().max_task_seconds / time_scale
     config.build_config = lambda seconds, _: replace(
         build_config(lookup_seconds or seconds, True), max_task_seconds=max_seconds
     )
+    if changes_per_second:
+        moosefs.measure_change_seconds = lambda _: 1 / changes_per_second
     resizing._MIN_OBSERVATION_SECONDS /= time_scale
 
 
 if __name__ == "__main__":
-    _, time_scale, lookup_seconds, _, *sys.argv = sys.argv
-    _configure_scheduler(float(time_scale), float(lookup_seconds))
+    _, time_scale, lookup_seconds, changes_per_second, _, *sys.argv = sys.argv
+    _configure_scheduler(float(time_scale), float(lookup_seconds), float(changes_per_second))
     with mock.patch(
         "asyncio.Runner.run", lambda self, main, run=asyncio.Runner.run: run(self, _run_with_monitor(main))
     ):

@@ -54,6 +54,7 @@ class _RunningAttempt:
     wait_seconds: float = 0.0
     commit_seconds: float = 0.0
     """These two are parts of seconds."""
+    change_count: int = 0
     has_released_slot: bool = False
     commit_prefix: Callable[[], None] | None = None
 
@@ -74,6 +75,7 @@ class SyntheticPool(ExecutorPool):
 
     def __init__(self, process: _Process, slot_count: int, _memory, _identity, report: Callable[[AttemptReport], None]):
         self._slot_count = slot_count
+        self._worker_id = str(id(self))
         self.resource_units = ResourceUnits({})
         self._subtask_logs: dict[str, list[LoggedAttempt]] = {}
         """By the id of the group. They count as winners only if it commits."""
@@ -105,6 +107,9 @@ class SyntheticPool(ExecutorPool):
 
     def start_prefetch(self, order: PrefetchOrder) -> None:
         """The input files do not exist."""
+        if self._server:
+            count = self._server.prefetch_files(self._worker_id, [split.file.path for split in order.splits])
+            self._log.add_attempt(LoggedAttempt(order.job_id, "prefetch", time.time(), 0, 0, True, change_count=count))
 
     def start_attempt(self, storage_directory: str, worker_id: str, assignment: Assignment) -> None:
         self._running[assignment.attempt.attempt_id] = _RunningAttempt(assignment.attempt, time.time())
@@ -133,7 +138,11 @@ class SyntheticPool(ExecutorPool):
         self._sampler.record_reads(assignment)
         result = self._model.build_result(assignment)
         start_work = partial(self._start_work, storage_directory, worker_id, assignment, result)
-        self._server.open_files(assignment, result, start_work) if self._server else start_work()
+        if self._server:
+            running = self._running[attempt.attempt_id]
+            running.change_count = self._server.open_files(self._worker_id, assignment, result, start_work)
+        else:
+            start_work()
 
     def _start_work(self, storage_directory: str, worker_id: str, assignment: Assignment, result: TaskResult) -> None:
         if (running := self._running.get(assignment.attempt.attempt_id)) is None:
@@ -224,7 +233,8 @@ class SyntheticGroupPool(GroupPool, SyntheticPool):
 
 def _describe_attempt(running: _RunningAttempt, *outcome: int) -> LoggedAttempt:
     attempt, set_name = running.attempt, parse_set_name(running.attempt.task_id)
-    return LoggedAttempt(attempt.job_id, set_name, running.started_at, running.seconds, attempt.slot_count, *outcome)
+    fields = attempt.job_id, set_name, running.started_at, running.seconds, attempt.slot_count, *outcome
+    return LoggedAttempt(*fields, change_count=running.change_count)
 
 
 def _get_record_path(directory: str, attempt: Attempt) -> str:

@@ -119,3 +119,7 @@ def test_refresh_prefetches_its_new_files_on_the_workers_that_fetch_them(tmp_pat
         if any(split.file.path in new_paths for split in item.task.file_splits["rows"])
     }
     assert cache_modes == {"read"}
+
+
+def test_one_further_slot_does_not_shift_the_tasks_against_the_predicted_ones(tmp_path):
+    assert measure_prefetched_share(tmp_path, lambda cluster: cluster.add_worker("late", 1)) == 1

@@ -29,9 +29,9 @@ from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.server import ControlServer
 from partita.files.posix.file_systems import is_network_mounted, is_on_network_mount
 from partita.model.errors import StorageUnavailableError
-from partita.scheduler.config import build_config
+from partita.scheduler.config import apply_change_seconds, build_config
 from partita.storage.cluster import find_latest_epoch_number
-from partita.storage.moosefs import check_durability
+from partita.storage.moosefs import check_durability, measure_change_seconds
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import record_mount_point
 from partita.storage.posix import PosixStorage
@@ -98,7 +98,8 @@ class DriverNode:
         await run_in_thread(record_mount_point, self._storage.directory)
         lookup_seconds = await retry_storage_call(measure_lookup_seconds, self._storage)
         config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))
-        config = replace(config, max_state_bytes=self._max_state_bytes)
+        change_seconds = await retry_storage_call(measure_change_seconds, self._storage)
+        config = apply_change_seconds(replace(config, max_state_bytes=self._max_state_bytes), change_seconds)
         while True:
             epoch = await self._election.wait_until_active()
             _logger.info(

@@ -1,5 +1,9 @@
 """Limits and thresholds of the scheduler. See docs/internals/scheduling.md, and the journal entries that it links."""
 
+import math
+
+from msgspec.structs import replace
+
 from partita.model.memory import MAX_TASK_BYTES
 from partita.model.record import Record
 
@@ -8,6 +12,8 @@ MAX_SCHEDULER_COUNT = 16
 TASK_COST_LOOKUP_COUNT = 100
 """A task's opens, first read, fsync and commit take at most this many lookups' time (journal/machine-scaling.md)."""
 _DECODED_BYTES_PER_SECOND = 128 * MEBIBYTE
+_MAX_RATE_HALVING_COUNT = 5
+"""A slower change has waited in a queue, which does not last as long as the driver."""
 
 
 class SchedulerConfig(Record, frozen=True):
@@ -15,6 +21,8 @@ class SchedulerConfig(Record, frozen=True):
 
     is_storage_remote: bool = False
     lookup_seconds: float = 0.0
+    changes_per_second: int | None = None
+    """Of a metadata server that syncs each change serially, including the first open of each file on each mount."""
     heartbeat_timeout_seconds: float = 10.0
     unresponsive_seconds: float = 2.5
     """A worker that is silent for this long gets no new task, and its attempts are duplicated."""
@@ -111,6 +119,14 @@ def build_config(lookup_seconds: float, is_storage_remote: bool) -> SchedulerCon
     tail_task_bytes = round(lookup_seconds * TASK_COST_LOOKUP_COUNT * _DECODED_BYTES_PER_SECOND)
     tail_task_bytes = max(tail_task_bytes, SchedulerConfig().tail_task_bytes)
     return SchedulerConfig(is_storage_remote, lookup_seconds, tail_task_bytes=tail_task_bytes)
+
+
+def apply_change_seconds(config: SchedulerConfig, change_seconds: float | None) -> SchedulerConfig:
+    """The rate is the nominal one over a power of two, so that the noise of change_seconds rarely changes a layout."""
+    halving_count = min(round(math.log2(1 + (change_seconds or 0) * config.opens_per_second)), _MAX_RATE_HALVING_COUNT)
+    if halving_count < 2:  # A change is about as fast as any other request.
+        return config
+    return replace(config, changes_per_second=config.opens_per_second >> halving_count)
 
 
 def compute_backoff_seconds(failure_count: int, config: SchedulerConfig) -> float:

@@ -54,6 +54,9 @@ class TaskPlanner:
                     self._plan_compaction(task_set)
                 elif capacity := pool.get_group(task_set).get_capacity() or pool.get_capacity():
                     self.slot_count = capacity.slot_count
+                    if abs(capacity.slot_count - task_set.prefetch_slot_count) <= capacity.slot_count // 8:
+                        # One slot more or less would shift all tasks against the ranges that the workers hold.
+                        capacity = capacity._replace(slot_count=task_set.prefetch_slot_count)
                     planner = StagePlanner(self._graph.plan, self._spec.settings, capacity, self._context.config)
                     if task_set.is_fixed:
                         planner = apply_nominal_capacity(planner, task_set.get_resolved())

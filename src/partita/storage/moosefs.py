@@ -1,14 +1,19 @@
-"""Refuses a MooseFS whose servers report that they acknowledge writes without syncing them."""
+"""Refuses a MooseFS whose servers acknowledge writes without syncing them, and times the syncs of its master."""
 
 import logging
+import os
 import socket
+import statistics
 import struct
+import time
+import timeit
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 from partita.files.posix.file_systems import find_mount, read_mount_table
 from partita.model.errors import UsageError
+from partita.storage import layout
 from partita.storage.interface import Storage, translate_storage_errors
 
 ACCEPTANCE_NAME = ".accept-data-loss"
@@ -21,6 +26,8 @@ _CHUNKSERVER = struct.Struct(">BB2x4sH59x")
 _DISCONNECTED_FLAG = 1
 _TIMEOUT_SECONDS = 3
 _MAX_THREAD_COUNT = 64
+_MAX_SAMPLE_COUNT = 32
+_MAX_SAMPLING_SECONDS = 0.3
 
 _Address = tuple[str, int]
 _logger = logging.getLogger(__name__)
@@ -44,6 +51,29 @@ def check_durability(storage: Storage) -> None:
             "Change the settings as docs/operations/file-systems.md describes. To accept the loss instead, create the "
             f"file {ACCEPTANCE_NAME} in the root of the mount."
         )
+
+
+@translate_storage_errors()
+def measure_change_seconds(storage: Storage) -> float | None:
+    """Returns the time for which one change blocks the master, or None unless it is a MooseFS that syncs each.
+
+    A queue at the master can only raise the result, because the round trip is that of the fastest query.
+    """
+    master = _find_master(Path(storage.get_real_path("")))
+    if master is None or _check_setting("master", master, "CHANGELOG_SAVE_MODE", "2"):
+        return None
+    query_seconds, change_seconds = [], []
+    descriptor = os.open(storage.resolve_path(layout.SCRATCH_DIRECTORY), os.O_RDONLY)
+    deadline = time.monotonic() + _MAX_SAMPLING_SECONDS
+    try:
+        for _ in range(_MAX_SAMPLE_COUNT):
+            query_seconds.append(timeit.timeit(lambda: os.fstatvfs(descriptor), number=1))
+            change_seconds.append(timeit.timeit(lambda: os.utime(descriptor), number=1))
+            if time.monotonic() > deadline:
+                break
+    finally:
+        os.close(descriptor)
+    return max(statistics.median(change_seconds) - min(query_seconds), 0)
 
 
 def _find_master(directory: Path) -> _Address | None:

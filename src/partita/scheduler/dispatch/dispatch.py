@@ -10,6 +10,7 @@ from partita.model.assignment import Assignment, Attempt
 from partita.model.task import Task
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.context import SchedulerContext
+from partita.scheduler.dispatch import affinity
 from partita.scheduler.dispatch.borrowing import SlotLender
 from partita.scheduler.dispatch.group_slots import has_room, release_idle_slots, shrink_groups
 from partita.scheduler.dispatch.preemption import preempt_attempts
@@ -151,7 +152,9 @@ class Dispatcher:
                 continue
             run, task, worker = self._sharing.choose_task(run, head, runs, reserved_ids)
             is_cached = worker is not None and self._sharing.prefers_worker(task)
-            if worker is None and self._sharing.should_wait(task):
+            if worker is None and (
+                self._sharing.should_wait(task) or affinity.should_await_readers(task, reserved_ids, self._context)
+            ):
                 waiting_sets.add(task.task_set)
                 continue
             if is_oversized(task) and not run.resizer.can_split:
@@ -167,6 +170,7 @@ class Dispatcher:
             slot_count = group.get_task_slot_count(task)
             holder_ids = [worker_id for worker_id, name in reserved_units if name in dict(group.resources)]
             excluded_ids = [*reserved_ids, *holder_ids, *_list_avoided_ids(task, slot_count, group)]
+            worker = worker or affinity.find_preferred_worker(task, excluded_ids, self._context)
             if worker is None or worker.free_slot_count < slot_count or task.needs_largest_worker or holder_ids:
                 worker = group.choose_worker(slot_count, excluded_ids, now)
             is_too_slow = worker is not None and worker.slow_until > now and self._is_faster_to_wait(run, task)
@@ -318,6 +322,8 @@ class Dispatcher:
             bool(task.task_set.requirements.versions),
             bool(run.graph.plan.functions),
         )
+        if kind != "speculative":
+            affinity.record_worker(task, worker)
         worker.start_order_count += 1
         running = RunningAttempt(attempt, worker.worker_id, kind, now, now, now, order_number=worker.start_order_count)
         pool = self._context.pool

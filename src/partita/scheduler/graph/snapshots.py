@@ -30,7 +30,7 @@ def plan_snapshot_tasks(plan: Plan, source_index: int, start: int = 0) -> list[T
     if has_limited_scan(plan, source_index):
         first_count = _FIRST_ROUND_TEXT_FILE_COUNT if source.is_text else _FIRST_ROUND_FILE_COUNT
         end = min(end, start * _FILE_GROWTH_FACTOR or first_count)
-    step = max(math.isqrt(4 * end), _MIN_TASK_FILE_COUNT)
+    step = max(math.isqrt(4 * end if source.is_text else end), _MIN_TASK_FILE_COUNT)
     if source.is_text:  # These files are read completely.
         step = min(step // 4, _TEXT_TASK_BYTES * source.file_count // max(source.estimated_bytes, 1))
         step = max(step, end // _MAX_TASK_COUNT, 1)

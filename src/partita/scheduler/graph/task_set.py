@@ -103,6 +103,8 @@ class TaskState:
     is_replaced: bool = False
     is_in_histogram: bool = False
     is_resizing_tried: bool = False
+    worker_id: str = ""
+    """Of its latest attempt that was no duplicate."""
     slot_count: int = 1
     needs_largest_worker: bool = False
     """Its attempts get all slots of the active worker with the most memory, in place of slot_count."""
@@ -213,6 +215,8 @@ class SetStatistics:
     """The duplicates of attempts that waited for writes, less the refunds for those that won. It can be negative."""
     rewrite_timings: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT // 4))
     """Size and duration of the latest that won."""
+    commit_times: deque[float] = field(default_factory=lambda: deque(maxlen=_TIMING_SAMPLE_COUNT))
+    """Of its latest tasks, oldest first."""
     metrics: TaskMetrics = field(default_factory=TaskMetrics)
     """Of every accepted manifest, including those that were later recomputed."""
     call_counts: dict[tuple[str, str], CallCounts] = field(default_factory=dict)
@@ -276,6 +280,8 @@ class TaskSet:
     """Parallel to tasks_by_key."""
     manifests: dict[TaskState, TaskManifest] = field(default_factory=dict)
     queue: list[QueueEntry] = field(default_factory=list)
+    latest_worker_ids: dict[int, str] = field(default_factory=dict)
+    """By TaskSpec.part_index: the worker of the latest such attempt."""
     is_marked_ready: bool = False
     parked_tasks: list[TaskState] = field(default_factory=list)
     unchecked_tasks: list[TaskState] = field(default_factory=list)

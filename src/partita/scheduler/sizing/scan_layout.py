@@ -12,6 +12,8 @@ from partita.scheduler.sizing.pricing import Capacity
 
 _SINGLE_WAVE_FACTOR = 1.3
 """A wave of equal tasks waits for the slowest, whereas smaller tasks follow in waves of decreasing size."""
+_MIN_DURATION_SHARE = 1 / 4
+"""The sizes of the other inputs are only estimates."""
 _MIN_SAVED_STAGE_SHARE = 0.5
 """Of the latency of a stage. A smaller gain is within the error of the prediction."""
 
@@ -49,6 +51,11 @@ class ScanPricer:
 
     def price_layout(self, task_count: int, is_grouped: bool = False) -> ScanLayout:
         cost = self.scan.price_step(task_count, is_grouped, is_scan=True).cost
+        if self.scan.config.changes_per_second:
+            # The consumers wait for the scans of all their inputs, which end together if their tasks are equal.
+            own_bytes, file_cost = max(self.exchange.total_bytes, 1), task_count * self.scan.config.task_cost_open_count
+            share = max(own_bytes / (own_bytes + self.exchange.other_input_bytes), _MIN_DURATION_SHARE)
+            cost = file_cost + share * (cost - file_cost)
         if self.reuses_runs:
             return ScanLayout(cost + self.exchange.choose_run_step(task_count)[0], task_count, is_grouped, True)
         slot_count = task_count * (self.scan.capacity.group_slot_count if is_grouped else 1)

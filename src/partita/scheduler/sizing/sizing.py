@@ -40,6 +40,12 @@ def choose_task_sizes(
     return sizes + [remaining_bytes] * slot_count
 
 
+def limit_wave_size(total_bytes: float, slot_count: int, config: SchedulerConfig) -> int:
+    """Halve slot_count while half as many tasks still wait longer for their own files than they compute."""
+    max_count = _compute_break_even_task_count(total_bytes, config.task_cost_open_count // 2, config)
+    return slot_count >> max(int(math.log2(slot_count / max(max_count, 1))), 0)
+
+
 def grow_task_limit(max_bytes: float, total_bytes: float, max_task_count: int, config: SchedulerConfig) -> float:
     grown_bytes = min(total_bytes / max_task_count, config.max_grown_task_bytes)
     return max(max_bytes, grown_bytes, config.min_task_bytes)

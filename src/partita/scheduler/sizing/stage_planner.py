@@ -129,7 +129,7 @@ class StagePlanner:
     ) -> tuple[list[TaskSpec], BucketSummary | None]:
         profile = add_profiles(list(profiles.values()))
         min_task_bytes = min(self.config.min_task_bytes, self.settings.task_size_bytes or self.config.min_task_bytes)
-        if self.settings.bucket_count is not None:
+        if self.settings.bucket_count is not None and not self._should_combine_buckets(task_set, profile):
             cuts, task_bytes = skew.cut_buckets(
                 profile, self.settings.bucket_count, min_task_bytes, self.config.max_grown_task_bytes
             )
@@ -152,6 +152,14 @@ class StagePlanner:
         return specs, skew.summarize_buckets(
             profile, max(bucket_counts), specs, hot_key_bytes
         ) if bucket_counts else None
+
+    def _should_combine_buckets(self, task_set: ResolvedSet, profile: SizeProfile) -> bool:
+        """Whether a task for each bucket would only queue at the metadata server. A bucketed output needs its files."""
+        stage = self.plan.stages[task_set.plan_index]
+        is_bucketed = stage.writes_output and any(sink.bucketing for sink in self.plan.sink.outputs)
+        if not self.config.changes_per_second or stage.function_names or is_bucketed:
+            return False
+        return 2 * len(self._choose_sizes(task_set, profile)) <= (self.settings.bucket_count or 0)
 
     def _compute_max_task_bytes(self, task_set: ResolvedSet, profile: SizeProfile) -> float:
         stage, memory_bytes = self.plan.stages[task_set.plan_index], self.capacity.task_memory_bytes
@@ -177,10 +185,12 @@ class StagePlanner:
         if table and is_reader and not stage.writes_output:  # Each exchange costs a task as much as min_task_bytes.
             repeated_bytes += (len(stage.inputs) + len(stage.output_exchange_indexes)) * self.config.min_task_bytes
         slot_count = min(self.capacity.slot_count, self.capacity.max_wave_size)
-        config = self.config
+        config, wave_size = self.config, slot_count
+        if config.changes_per_second and not stage.function_names:
+            wave_size = sizing.limit_wave_size(profile.total_bytes, slot_count, config)
         if any(function.resources for function in self.plan.list_functions(task_set.plan_index)):
             config = msgspec.structs.replace(config, min_task_bytes=thresholds.MIN_RESOURCE_TASK_BYTES)
-        sizes = sizing.choose_task_sizes(profile.total_bytes, slot_count, max_bytes, config, repeated_bytes)
+        sizes = sizing.choose_task_sizes(profile.total_bytes, wave_size, max_bytes, config, repeated_bytes)
         if is_reader:
             sizes = self._choose_reader_sizes(task_set, sizes, max_bytes)
         if stage.retention:
