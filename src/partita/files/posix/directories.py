@@ -4,12 +4,12 @@ import errno
 import itertools
 import os
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 from partita.files.interface import DirectoryListing, ObjectMetadata
-from partita.files.posix.file_systems import is_fuse_directory
+from partita.files.posix.file_systems import is_fuse_directory, is_moosefs_device
 from partita.files.posix.revalidation import revalidate_entry
 from partita.files.posix.versions import build_metadata
 from partita.model import thresholds
@@ -18,6 +18,7 @@ _THREAD_COUNT = 32
 _MAX_OPEN_DIRECTORY_COUNT = 256
 _MAX_METADATA_COUNT = 256
 """Of one directory. For a larger one, the second listing by read_metadata costs little for each file."""
+_MAX_PARENT_LISTING_COUNT = 64
 _OpenDirectory = tuple[Iterator[os.DirEntry[str]], dict[str, ObjectMetadata]]
 
 
@@ -30,12 +31,13 @@ def list_directories(directories: Sequence[str]) -> list[DirectoryListing | None
     metadata_count, start, count = 0, 0, _THREAD_COUNT
     if len(directories) >= _THREAD_COUNT and is_fuse_directory(os.path.abspath(directories[0])):
         metadata_count = min(thresholds.MAX_VERSIONED_FILE_COUNT // len(directories), _MAX_METADATA_COUNT)
-    with ThreadPoolExecutor(_THREAD_COUNT) as pool:
-        while batch := directories[start : start + count]:
+    with ThreadPoolExecutor(_THREAD_COUNT) as pool, closing(_prefetch_entries(directories)) as prefetched:
+        while start < len(directories):
             # Threads overlap only the first round trip. They would contend for the GIL at every further entry.
+            batch = itertools.islice(prefetched, count)
             items = list(pool.map(_open_directory, batch, itertools.repeat(metadata_count)))
             listings += (item and _classify_entries(*item) for item in items)
-            if sum(len(item.file_names) for item in listings[start:] if item) > metadata_count * len(batch):
+            if sum(len(item.file_names) for item in listings[start:] if item) > metadata_count * len(items):
                 metadata_count = 0
             start, count = start + count, _MAX_OPEN_DIRECTORY_COUNT
     return listings
@@ -52,6 +54,28 @@ def hold_listing(descriptor: int) -> Iterator[None]:
             stack.callback(os.close, listed_descriptor := os.open(".", os.O_RDONLY, dir_fd=descriptor))
             os.listdir(listed_descriptor)
         yield
+
+
+def _prefetch_entries(directories: Sequence[str]) -> Generator[str, None, None]:
+    """Yields each directory. On MooseFS, it first renews the kernel's cached entry from a listing of the parent.
+
+    An entry expires after a second, and its lookup would add a third round trip to the two of the directory's listing.
+    """
+    for parent, group in itertools.groupby(directories, lambda directory: os.path.dirname(directory[:-1])):
+        siblings = list(group)
+        step = max(_MAX_OPEN_DIRECTORY_COUNT, len(siblings) // _MAX_PARENT_LISTING_COUNT)
+        for batch in (siblings[start : start + step] for start in range(0, len(siblings), step)):
+            with ExitStack() as stack:
+                descriptor = None
+                with suppress(OSError):  # _open_directory reports it.
+                    if len(batch) >= _THREAD_COUNT and is_moosefs_device(os.stat(parent or ".").st_dev):
+                        next(stack.enter_context(os.scandir(parent or ".")), None)  # As in hold_listing.
+                        stack.callback(os.close, descriptor := os.open(parent or ".", os.O_PATH))
+                for directory in batch:
+                    if descriptor is not None:
+                        with suppress(OSError):
+                            revalidate_entry(os.path.basename(directory[:-1]), descriptor)
+                    yield directory
 
 
 def _open_directory(directory: str, metadata_count: int) -> _OpenDirectory | None:
