@@ -3,6 +3,7 @@
 import shlex
 import time
 from contextlib import suppress
+from typing import NamedTuple
 
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError, VersionMismatchError
@@ -14,6 +15,11 @@ from partita.storage.mount_points import check_mounted, record_mount_point
 from partita.storage.posix import PosixStorage
 
 _FIRST_DRIVER_TIMEOUT_SECONDS = 5.0
+
+
+class ClusterConnection(NamedTuple):
+    storage: PosixStorage
+    driver: DriverClient
 
 
 @translate_storage_errors()
@@ -34,6 +40,12 @@ def open_storage(directory: str) -> PosixStorage:
 
 
 def wait_for_cluster(directory: str) -> PosixStorage:
+    storage, driver = connect_to_cluster(directory)
+    driver.close()
+    return storage
+
+
+def connect_to_cluster(directory: str) -> ClusterConnection:
     """Accepts a directory whose driver is down, or whose first driver is starting. Refuses another version."""
     deadline = time.monotonic() + _FIRST_DRIVER_TIMEOUT_SECONDS
     while True:
@@ -46,12 +58,13 @@ def wait_for_cluster(directory: str) -> PosixStorage:
             if time.monotonic() >= deadline:
                 raise
         time.sleep(0.05)
+    driver = DriverClient(storage)
     try:
-        with suppress(DriverUnavailableError), DriverClient(storage) as driver:
+        with suppress(DriverUnavailableError):
             driver.get_cluster_status()
     except VersionMismatchError as error:
         raise UsageError(str(error)) from error
-    return storage
+    return ClusterConnection(storage, driver)
 
 
 def _build_no_cluster_error(storage: PosixStorage) -> UsageError:

@@ -31,7 +31,7 @@ from partita.model.status import FINAL_JOB_STATES, JobState, JobStatus, MemberSt
 from partita.model.task import FileSnapshot
 from partita.storage import layout
 from partita.storage.cluster import find_latest_epoch_number, read_activity
-from partita.storage.commit_tickets import TicketRemovalError, may_have_committed, revoke_tickets
+from partita.storage.commit_tickets import TicketRemovalError, confirm_revocation, may_have_committed
 from partita.storage.committer import commit_resumption, find_earlier_commit, record_earlier_commit
 from partita.storage.hot_key_values import add_hot_key_values
 from partita.storage.interface import is_present, translate_storage_errors
@@ -98,6 +98,11 @@ class JobClient:
 
     def close(self) -> None:
         self._driver.close()
+
+    def adopt_driver_client(self, driver: DriverClient) -> None:
+        """driver must use this job's storage. It may be connected already, and is closed with this object."""
+        self._driver.close()
+        self._driver = driver
 
     def get_status(self, wait_seconds: float = 0.0) -> JobStatus:
         """Returns when the job finishes, after wait_seconds, or at once if no driver holds the job."""
@@ -292,7 +297,7 @@ class JobClient:
         timeout_at = time.monotonic() + _DRIVER_REVOCATION_SECONDS
         while True:
             try:
-                return _call_with_deadline(partial(revoke_tickets, self.store, history), deadline)
+                return _call_with_deadline(partial(confirm_revocation, self.store, self.spec, history), deadline)
             except TicketRemovalError as error:
                 message = f"job {self.spec.job_id} is {history.job_state}, but {error}"
                 if time.monotonic() < min(timeout_at, deadline - _MAX_RETRY_SECONDS):

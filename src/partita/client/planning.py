@@ -187,7 +187,8 @@ def _find_own_paths(
     files: Sequence[InputFile], table_paths: Iterable[str], output_path: str, manifest: OutputManifest | None
 ) -> set[str]:
     """Returns the directories of the output among those of files and table_paths, and the paths of its files."""
-    directories = {*(os.path.dirname(file.path) for file in files), *table_paths}
+    if not (directories := {*(os.path.dirname(file.path) for file in files), *table_paths}):
+        return set()
     own_files = select_output_files(files, output_path, manifest) if manifest else set()
     return select_output_directories(directories, output_path) | own_files
 

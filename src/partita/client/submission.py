@@ -1,6 +1,7 @@
 """Submits a request as a new job, or continues the identical job that an earlier submission left unfinished."""
 
 import time
+from concurrent.futures import Future
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
@@ -13,13 +14,14 @@ from partita.client.applied_writes import (
     find_applied_request,
     find_unread_paths,
 )
-from partita.client.discovery import wait_for_cluster
+from partita.client.discovery import ClusterConnection, connect_to_cluster
 from partita.client.errors import ChangedJobInputError, OutcomeUnknownError
 from partita.client.job import JobClient
 from partita.client.permissions import read_output_umask
 from partita.client.planning import PlannedRequest, plan_request, read_output_head
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
+from partita.control.threads import start_daemon_call
 from partita.duckdb_adapter.script import Script, parse_script
 from partita.model.errors import (
     CorruptRecordError,
@@ -62,10 +64,20 @@ def parse_request(request: JobRequest) -> Script:
     return script
 
 
-def submit_to_cluster(storage_directory: str, request: JobRequest) -> Submission | JobStatus:
+def submit_to_cluster(
+    storage_directory: str, request: JobRequest, connection: Future[ClusterConnection] | None = None
+) -> Submission | JobStatus:
+    """connection is a call of connect_to_cluster for storage_directory that the caller has started."""
     request.check_append_has_job_id()
-    submission = submit_request(wait_for_cluster(storage_directory), request, parse_request(request))
+    storage, driver = connection.result() if connection else connect_to_cluster(storage_directory)
+    submission = None
+    try:
+        submission = submit_request(storage, request, parse_request(request))
+    finally:
+        if not isinstance(submission, Submission):
+            driver.close()
     if isinstance(submission, Submission):
+        submission.job.adopt_driver_client(driver)
         submission.job.notify_driver()
     return submission
 
@@ -91,6 +103,7 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
             if head != previous_head:
                 continue
             raise
+        output_check = start_daemon_call(check_output_path, storage, planned.spec)
         previous_head, head = head, read_output_head(storage, request, script)
         if head == previous_head:
             break
@@ -102,7 +115,7 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     if request.job_id is None and request.may_reuse_saved_work and (job := _find_resumable_job(storage, spec)):
         return _continue_job(job, request)
     try:
-        check_output_path(storage, spec)
+        output_check.result()
     except PlanningError:
         if submission := _find_named_job(storage, request, script):
             return submission

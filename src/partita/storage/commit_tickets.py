@@ -15,6 +15,7 @@ import os
 import posixpath
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 from pathlib import PurePath
 
 import xxhash
@@ -87,28 +88,34 @@ def generate_private_directory(storage: Storage) -> str:
 
 
 @translate_storage_errors()
-def create_ticket(storage: Storage, record_directory: str, ticket_path: str) -> None:
-    """Call before committing the record that names ticket_path, and after writing a private copy of the spec.
-
-    That copy has ticket_path and lies in generate_private_directory, where gc finds it if the caller is killed.
-    """
+def create_retry_permit(storage: Storage, record_directory: str, ticket_path: str) -> None:
+    """Call before committing the record that names ticket_path."""
     if not ticket_path:
         return
-    with open_mount(storage, _get_retry_permit_path(record_directory, ticket_path)) as (root, path):
+    with open_mount(storage, "") as (root, _):
         try:
-            root.create_directory(posixpath.dirname(path))
+            root.create_directory(posixpath.dirname(path := _get_retry_permit_path(record_directory, ticket_path)))
             create_permit(root, path)
             root.sync_directory(record_directory)
         except FileNotFoundError:
             if is_present(root, record_directory):  # Otherwise the job's records were removed.
                 raise
+
+
+@translate_storage_errors()
+def create_ticket(storage: Storage, ticket_path: str) -> None:
+    """Call before committing the record that names ticket_path, and after writing a private copy of the spec.
+
+    That copy has ticket_path and lies in generate_private_directory, where gc finds it if the caller is killed.
+    """
     if is_object_url(ticket_path):
         select_tree(storage, ticket_path).create_empty_file(ticket_path)
-    else:
-        with open_mount(storage, ticket_path) as (root, path):
-            root.create_directory(parent_path := posixpath.dirname(path))
+    elif ticket_path:
+        ticket_parent = PurePath(ticket_path).parent
+        with open_mount(storage, str(ticket_parent.parent)) as (root, ancestor):
+            root.create_directory(parent_path := posixpath.normpath(f"{ancestor}/{ticket_parent.name}"))
             root.share_directory(parent_path)
-            create_permit(root, path)
+            create_permit(root, f"{parent_path}/{layout.TICKET_NAME}")
             with suppress(PermissionError):  # An fsync needs read permission.
                 root.sync_directory(posixpath.dirname(parent_path))
 
@@ -183,6 +190,15 @@ def revoke_tickets(store: JobStore, history: JobHistory) -> None:
             )
 
 
+@translate_storage_errors()
+def confirm_revocation(store: JobStore, spec: JobSpec, history: JobHistory) -> None:
+    """Like revoke_tickets, but trusts the record of a committed job's only revocation, which its cleanup repeats."""
+    is_first_run = not any(isinstance(decision, Resumption) for decision in history.decisions)
+    record_path = _get_revocation_path(store, spec.ticket_path)
+    if not (history.state == "committed" and is_first_run and is_present(store.storage, record_path)):
+        revoke_tickets(store, history)
+
+
 def _revoke_unrecorded_tickets(
     store: JobStore, spec: JobSpec, history: JobHistory, recorded_paths: list[str]
 ) -> dict[str, PermanentError | None]:
@@ -193,7 +209,7 @@ def _revoke_unrecorded_tickets(
             errors[path] = remove_ticket(storage, path)
 
     storage, pattern = store.storage, f"{_get_ticket_prefix(spec)}*"
-    record_path = f"{store.record_directory}/{layout.REVOKED_PREFIX}{_hash_path(pattern)}"
+    record_path = _get_revocation_path(store, pattern)
     errors: dict[str, PermanentError | None] = {}
     if is_present(storage, record_path):
         return errors
@@ -223,14 +239,15 @@ def _list_tickets(storage: Storage, spec: JobSpec) -> list[str]:
 
 def _revoke_ticket(store: JobStore, ticket_path: str, state: RunState) -> PermanentError | None:
     storage = store.storage
-    record_path = f"{store.record_directory}/{layout.REVOKED_PREFIX}{_hash_path(ticket_path)}"
-    is_revoked = is_present(storage, record_path)
-    error = remove_retry_permit(store, ticket_path) if state in ("cancelled", "committed", "expired") else None
-    if error and (state == "cancelled" or not is_revoked):
-        return error
-    if is_revoked and is_object_url(ticket_path):
-        return None
-    error = remove_ticket(storage, ticket_path)
+    is_revoked = is_present(storage, record_path := _get_revocation_path(store, ticket_path))
+    is_final = state in ("cancelled", "committed", "expired")
+    paths = [
+        _get_retry_permit_path(store.record_directory, ticket_path) if is_final else "",
+        "" if is_revoked and is_object_url(ticket_path) else ticket_path,
+    ]
+    permit_error, error = storage.run_parallel(partial(remove_ticket, storage), paths, min_items_per_thread=1)
+    if permit_error and (state == "cancelled" or not is_revoked):
+        return permit_error
     if not (error or is_revoked):
         with suppress(OSError):  # Other clients then check the ticket itself.
             storage.create_empty_file(record_path)
@@ -309,6 +326,10 @@ def _get_ticket_path(store: JobStore, history: JobHistory) -> str:
 
 def _get_ticket_prefix(spec: JobSpec) -> str:
     return f"{layout.TICKET_PREFIX}{_hash_path(spec.submission_id)}-"
+
+
+def _get_revocation_path(store: JobStore, ticket_path: str) -> str:
+    return f"{store.record_directory}/{layout.REVOKED_PREFIX}{_hash_path(ticket_path)}"
 
 
 def _get_retry_permit_path(record_directory: str, ticket_path: str) -> str:

@@ -1,11 +1,13 @@
 """The steps of a job's commit, for both output formats: a directory of Parquet files, or a Delta table version."""
 
 import itertools
+import operator
 import posixpath
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from typing import NamedTuple
+from functools import partial
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -32,6 +34,7 @@ from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.commit_tickets import (
     TicketRemovalError,
+    create_retry_permit,
     create_ticket,
     generate_private_directory,
     generate_ticket_path,
@@ -147,14 +150,23 @@ def stage_output(
 
     Pass the result to JobStore.commit_decision. Raises LostOutputFilesError or PlanningError.
     """
-    manifest = None if spec.settings.table else find_replaced_manifest(store.storage, spec, store.read_history())
+    may_replace = spec.overwrite and not spec.settings.table
+    manifest = find_replaced_manifest(store.storage, spec, store.read_history()) if may_replace else None
     if manifest is not None:  # Without its id here, the retry of a replaced job would replace this job's rows.
         writes = {key: replace(write, is_replaced=True).format_text() for key, write in parse_writes(manifest).items()}
         spec = replace(spec, earlier_writes=writes | spec.earlier_writes)
     plan = replace(plan, sink=replace(plan.sink, umask=plan.sink.umask | spec.added_umask))
-    intent = _stage_files(store, epoch, JobResult(spec, plan, output_files, row_ledger, inputs), partial_output)
-    if intent.table is not None:
-        return intent
+    result = JobResult(spec, plan, output_files, row_ledger, inputs)
+    stage_files = partial(_stage_files, store, epoch, result, partial_output)
+    if isinstance(plan.sink, TableSink):
+        return stage_files()
+    steps: list[Callable[[], Any]] = [stage_files]
+    if commit_id := partial_output and partial_output.directory.commit_id:
+        steps.append(partial(prepare_directory_intent, store, spec, commit_id, manifest))
+    results = store.storage.run_parallel(operator.call, steps, min_items_per_thread=1)
+    intent: CommitIntent = results[0]
+    if intent.commit_id == commit_id:
+        return replace(intent, directory=results[1])
     return replace(intent, directory=prepare_directory_intent(store, spec, intent.commit_id, manifest))
 
 
@@ -241,7 +253,8 @@ def commit_resumption(store: JobStore, resumption: Resumption) -> JobHistory:
             storage.write_file(
                 f"{private_directory}/{SPEC_NAME}", encode_record(replace(spec, ticket_path=ticket_path))
             )
-        create_ticket(storage, store.record_directory, ticket_path)
+        create_retry_permit(storage, store.record_directory, ticket_path)
+        create_ticket(storage, ticket_path)
         history = store.commit_latest_decision(resumption)
     if resumption not in history.decisions:
         remove_ticket(storage, ticket_path)

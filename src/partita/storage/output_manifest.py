@@ -62,8 +62,11 @@ def list_present_names(storage: FileTree, output_path: str, manifest: OutputMani
 
 def find_manifest_header(storage: FileTree, output_path: str) -> ManifestHeader | None:
     """Like find_output_manifest, but reads only the start of a manifest that encode_output_manifest wrote."""
-    with suppress(FileNotFoundError, NotADirectoryError, IsADirectoryError, msgspec.DecodeError):
+    try:
         start = storage.read_file(posixpath.join(output_path, OUTPUT_MANIFEST_NAME), max_bytes=_HEADER_BYTES)
+    except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
+        return None
+    with suppress(msgspec.DecodeError):
         return msgspec.json.decode(start.partition(b',"created_at":')[0] + b"}", type=ManifestHeader)
     manifest = find_output_manifest(storage, output_path)
     return ManifestHeader(manifest.format_version, manifest.job_id, manifest.commit_id) if manifest else None

@@ -4,16 +4,16 @@ import itertools
 import operator
 import posixpath
 import time
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import xxhash
 
 from partita.model.assignment import StagingDirectory
-from partita.model.errors import IntegrityError, PlanningError
+from partita.model.errors import IntegrityError, PlanningError, StorageUnavailableError
 from partita.model.input_record import InputRecord
 from partita.model.job import (
     FORMAT_VERSION,
@@ -107,25 +107,31 @@ def stage_directory(
     obsolete_names: Collection[str],
 ) -> CommitIntent:
     """Complete the directory, and write _manifest.json. Raises LostOutputFilesError or OSError."""
-    plan = result.plan
-    intent, generated_files = build_intent(store, staging, result, content)
+
+    def write_private_file(item: tuple[str, bytes]) -> None:
+        job_directory.write_file(path := get_private_path(staging.path, item[0]), item[1])
+        job_directory.restrict_mode(path, plan.sink.umask)
+
+    def write_manifests() -> list[str]:
+        """They are written outside the directory, so that its listing need not wait for them."""
+        manifests = _encode_manifests(result, content, intent, store.read_input_record())
+        job_directory.run_parallel(write_private_file, list(manifests.items()), min_items_per_thread=1)
+        return list(manifests)
+
+    plan, intent = result.plan, _check_content(staging, result, content)
     with _open_job_directory(store, staging.path) as job_directory:
-        # The generated files are written outside the directory, so that its listing need not wait for them.
-        contents = {**generated_files, **content.private_files}
-        paths = {name: get_private_path(staging.path, name) for name in contents}
-        steps = [
+        steps: list[Callable[[], Any]] = [
             partial(complete_directory, job_directory, staging.path, content.files, obsolete_names),
+            write_manifests,
             partial(job_directory.create_empty_file, staging.path + layout.FENCE_SUFFIX),
-            *(partial(job_directory.write_file, paths[name], data) for name, data in contents.items()),
+            *(partial(write_private_file, item) for item in content.private_files.items()),
         ]
-        job_directory.run_parallel(operator.call, steps, min_items_per_thread=1)
+        _, manifest_names, *_ = job_directory.run_parallel(operator.call, steps, min_items_per_thread=1)
         reach_crash_point(CrashPoint.STAGING_BEFORE_MANIFEST)
         if added_umask := result.spec.added_umask:
             _restrict_files(job_directory, [f"{staging.path}/{name}" for name in content.files], added_umask)
-        for path in paths.values():
-            job_directory.restrict_mode(path, plan.sink.umask)
-        for name in generated_files:
-            _link_staged_file(job_directory, paths[name], f"{staging.path}/{name}")
+        for name in manifest_names:
+            _link_staged_file(job_directory, get_private_path(staging.path, name), f"{staging.path}/{name}")
         _finish_directories(job_directory, list_directories(staging.path, content.files), plan.sink.umask)
         if content.private_files:
             job_directory.sync_directory("")
@@ -140,10 +146,15 @@ def build_intent(
     store: JobStore, staging: StagingDirectory, result: JobResult, content: StagedContent
 ) -> tuple[CommitIntent, dict[str, bytes]]:
     """Check content. Also return the manifests, by their paths in the output."""
+    intent = _check_content(staging, result, content)
+    return intent, _encode_manifests(result, content, intent, store.read_input_record())
+
+
+def _check_content(staging: StagingDirectory, result: JobResult, content: StagedContent) -> CommitIntent:
+    """Return the intent that would publish content."""
     _check_row_count(result, content)
     _check_file_names(content.files, result.plan.sink)
-    intent = CommitIntent(staging.commit_id, staging.path, time.time(), content.table_intent)
-    return intent, _encode_manifests(result, content, intent, store.read_input_record())
+    return CommitIntent(staging.commit_id, staging.path, time.time(), content.table_intent)
 
 
 def get_private_path(staging_path: str, name: str) -> str:
@@ -162,7 +173,7 @@ def _open_job_directory(store: JobStore, staging_path: str) -> Iterator[Storage]
     try:
         with store.storage.open_directory(store.job_directory) as job_directory:
             yield job_directory
-    except (OSError, LostOutputFilesError):
+    except (OSError, LostOutputFilesError, StorageUnavailableError):
         with suppress(OSError):
             paths = [
                 staging_path,

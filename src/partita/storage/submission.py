@@ -25,6 +25,7 @@ from partita.model.version import RESULT_VERSION
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, remove_tree
 from partita.storage.commit_tickets import (
+    create_retry_permit,
     create_ticket,
     generate_private_directory,
     generate_ticket_path,
@@ -160,12 +161,20 @@ def _create_job(
     def write_records() -> None:
         storage.create_directory(private_directory)
         with storage.open_directory(private_directory) as directory:
-            directory.run_parallel(
-                lambda name: directory.write_file(name, files[name]), list(files), min_items_per_thread=1
-            )
-            with suppress(FileExistsError):  # A resent link.
-                directory.link(layout.SPEC_NAME, layout.SUBMISSION_PREFIX + submission_id)
+            steps: list[Callable[[], None]] = [
+                partial(write_spec_and_ticket, directory),
+                partial(create_retry_permit, storage, private_directory, spec.ticket_path),
+                *(partial(directory.write_file, name, files[name]) for name in files if name != layout.SPEC_NAME),
+            ]
+            directory.run_parallel(operator.call, steps, min_items_per_thread=1)
             directory.sync_directory("")
+
+    def write_spec_and_ticket(directory: Storage) -> None:
+        directory.write_file(layout.SPEC_NAME, files[layout.SPEC_NAME])
+        with suppress(FileExistsError):  # A resent link.
+            directory.link(layout.SPEC_NAME, layout.SUBMISSION_PREFIX + submission_id)
+        directory.sync_directory("")
+        create_ticket(storage, spec.ticket_path)
 
     def create_job_directory() -> None:
         """Only submission does this, so no late attempt or old driver can undo the cleanup."""
@@ -177,7 +186,6 @@ def _create_job(
     if layout.LOCAL_STORAGE_PREFIX not in storage.resolve_path(""):  # A local run keeps no finished jobs.
         steps.append(partial(add_entries, storage, [build_entry(spec)]))
     storage.run_parallel(operator.call, steps, min_items_per_thread=1)
-    create_ticket(storage, private_directory, spec.ticket_path)
     reach_crash_point(CrashPoint.SUBMIT_BEFORE_RENAME)
     try:
         storage.rename(private_directory, store.record_directory)

@@ -73,6 +73,11 @@ def _load_planner() -> None:
 
 
 def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
+    from partita.client.discovery import connect_to_cluster
+    from partita.control.threads import start_daemon_call
+
+    # A --functions file may fork or change the working directory, so no thread runs beside it.
+    connection = None if arguments.functions else start_daemon_call(connect_to_cluster, arguments.storage)
     _load_planner()
     from partita.cli.outcome import follow_job, ignore_interrupts, print_job_id, report_detached_job, report_outcome
     from partita.client.submission import submit_to_cluster
@@ -81,7 +86,7 @@ def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
     try:
         request = _read_request(arguments)
         with restore_interrupts(), exit_when_blocked(request.stall_timeout_seconds):
-            submission = submit_to_cluster(arguments.storage, request)
+            submission = submit_to_cluster(arguments.storage, request, connection)
     except KeyboardInterrupt:
         print_message("interrupted during submission. `partita status` shows whether the job exists.")
         return ExitCode.INTERRUPTED
