@@ -15,4 +15,4 @@ in place that keeps the job directory's files does not show.
 
 **Cost.** One listing of each such directory, and one empty record, for each cancelled job (not timed).
 
-**Test.** `tests/storage/test_later_tickets.py` and `tests/object_store/cases/test_later_tickets.py`.
+**Test.** `tests/storage/test_later_tickets.py` and `tests/object_store/cases/test_later_tickets.py`. The unlistable directory is in `tests/known_issues/test_restored_tickets.py`.

@@ -50,4 +50,17 @@ whose results a job reuses. A trial on 300 files of one chunk took 0.54, 0.64 an
 chunkservers paused, it blocked for 20 s. It also needs MooseFS's tools on every node and client. It was not built, and the case is a known issue:
 `tests/known_issues/test_changing_inputs.py`.
 
+A third attempt read the signatures in batches, on 600 files of one chunk with a round trip of 1 ms. None of these adds a line to the master's changelog.
+
+| Source | Seconds, three runs | Saw the paused write |
+|---|---|---|
+| One listing with attributes, as versions are read today | 0.09, 0.08, 0.07 | 0 of 3 |
+| `stat`, 8 threads | 0.15, 0.14, 0.16 | 0 of 3 |
+| The master's chunk table (`mfsfileinfo`), 8 processes | 0.54, 0.52, 0.62 | 0 of 3 |
+| `mfsfileinfo -s`, 8 processes | 1.51, 1.39, 1.69 | 3 of 3 |
+
+**Wrong guess: that the master holds the signature.** It logs only `WRITE` and `UNLOCK`, and neither changes a time or the chunk's version. The signature comes from the
+chunkservers, and costs 19 times a listing. The earlier value must be read at the submission, where 600,000 files would take 25 minutes at that rate. Reading it in
+the snapshot tasks would spread that over the workers, but would miss a write between the submission and those tasks, and a paused chunkserver would block every job.
+
 **Test.** `tests/moosefs/test_overwritten_inputs.py` and `tests/sources/test_late_writes.py`.

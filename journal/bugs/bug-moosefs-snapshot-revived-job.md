@@ -10,7 +10,7 @@
 It is required only if the creator and the reader both use a MooseFS mount. Requiring it on every file system was rejected: an unknown FUSE client
 may renumber files, and healthy jobs would fail.
 
-**Limit.** Another file system with such snapshots, or with whole seconds, still has only the change times. None was tested.
+**Limit.** Another file system with such snapshots, or with whole seconds, still has only the change times. None was tested. `tests/known_issues/test_restored_tickets.py` emulates one.
 
 **Cost.** Two more links for each permit on MooseFS, and up to two lookups for each check.
 

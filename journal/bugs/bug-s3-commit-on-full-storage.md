@@ -13,4 +13,4 @@ If both are used up, the commit waits for space: no outcome omits the mark.
 
 **Cost.** Ten more fsynced files for each S3 commit (not timed).
 
-**Test.** `tests/object_store/cases/test_full_storage.py`.
+**Test.** `tests/object_store/cases/test_full_storage.py`, where the wait for space is an expected failure.

@@ -47,3 +47,15 @@ def test_invalid_value_of_a_row_that_a_join_discards(tmp_path):
     text = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
     run_script(text, JobSettings(broadcast_limit_bytes=0, bucket_count=3, task_size_bytes=1))
     assert assert_matches_duckdb(text, tmp_path / "output") == 1000
+
+
+@mark_known_issue("an inner join takes a comparison of two variables for a key", raises=PermanentTaskError)
+def test_invalid_cast_of_a_variable_in_an_inner_join_without_a_match(tmp_path):
+    duckdb.execute(f"COPY (FROM range(9) t(id)) TO '{(path := tmp_path / 'input.parquet')}'")
+    setup = """CREATE TABLE codes AS SELECT 'n/a' AS code, 1::BIGINT AS step;
+        SET VARIABLE code = (SELECT code FROM codes); SET VARIABLE step = (SELECT step FROM codes);"""
+    condition = "getvariable('code')::INTEGER = getvariable('step') AND a.id + getvariable('step') = b.id"
+    query = f"SELECT a.id FROM '{path}' a JOIN (SELECT id + 100 AS id FROM '{path}') b ON {condition}"
+    with duckdb.connect() as connection:
+        assert connection.execute(setup + query).fetchall() == []
+    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")

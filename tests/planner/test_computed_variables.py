@@ -82,6 +82,13 @@ def test_condition_on_a_variable_guards_its_cast(run_query, rows):
     run_query(query.format("getvariable('pattern')"))
 
 
+@pytest.mark.parametrize("kind", ["LEFT", "ANTI"])
+def test_comparison_of_two_variables_is_not_evaluated_without_a_matching_key(run_query, kind):
+    condition = f"getvariable('pattern')::INTEGER = {STEP} AND p.id + {STEP} = h.id"
+    rows = f"pages p {kind} JOIN (SELECT id + 1000000 AS id FROM hosts) h ON {condition}"
+    run_query(f"SELECT count(p.id) AS row_count FROM {rows}")
+
+
 @pytest.fixture
 def prices_path(tmp_path):
     (path := tmp_path / "prices.csv").write_text("id,price\n1,2.50\n2,1.25\n")

@@ -15,6 +15,7 @@ from tests.object_store.cases.test_commit import submit_append
 from tests.support.cluster import Cluster
 from tests.support.command import write_pages
 from tests.support.delta import assert_table_equals
+from tests.support.known_issues import mark_known_issue
 from tests.support.object_store import list_objects
 
 
@@ -66,3 +67,11 @@ def test_commit_without_reserved_blocks_releases_the_reserved_file_and_never_ski
         publish_on_full_storage(store, lambda: False)
     (reserved_path := Path(store.storage.resolve_path(f"{RESERVE_DIRECTORY}/space"))).touch()
     assert_committed_with_mark(publish_on_full_storage(store, lambda: not reserved_path.exists()), query, url)
+
+
+@mark_known_issue("each request needs a record, and no outcome may omit the mark", raises=StorageUnavailableError)
+def test_commit_ends_after_both_reserves_are_used(tmp_path, query, url):
+    store = interrupt_commit(tmp_path, query, url, "version_after_link")
+    for path in Path(store.storage.resolve_path(store.job_directory)).glob("*/block-*"):
+        path.unlink()
+    assert_committed_with_mark(publish_on_full_storage(store, lambda: False), query, url)

@@ -63,7 +63,8 @@ def add_variable_guards(
 def join_condition_variables(operator: Operator, values: dict[Attribute, Relation], context: PlanContext) -> Operator:
     """The conditions of operator read the keys of values, each of which stands for the result of its one-row query."""
     values = {key: _guard_value(value, operator, context) for key, value in values.items()}
-    joiner = _VariableJoiner(list(operator.children), values, context)
+    is_inner = not isinstance(operator, Join) or operator.kind == "inner"
+    joiner = _VariableJoiner(list(operator.children), values, context, is_inner)
     match operator:
         case Filter():
             operator = replace(operator, predicates=joiner.rewrite_conditions(operator.predicates))
@@ -96,6 +97,8 @@ class _VariableJoiner:
     children: list[Operator]
     values: dict[Attribute, Relation]
     context: PlanContext
+    is_inner: bool
+    """Otherwise a comparison of variables stays a condition, which only rows with equal keys evaluate."""
     _copies: dict[Attribute, Attribute] = field(default_factory=dict)
     """For the result of each joined copy of a query, its key in values."""
 
@@ -106,7 +109,8 @@ class _VariableJoiner:
         if not isinstance(condition, Call) or condition.name not in COMPARISON_OPERATORS.values():
             return self._rewrite_value(condition, 0)
         is_filter = len(self.children) == 1
-        if is_filter and not all(map(self._find_columns, condition.arguments)):
+        column_sets = list(map(self._find_columns, condition.arguments))
+        if (is_filter and not all(column_sets)) or not (self.is_inner or any(column_sets)):
             return self._rewrite_value(condition, 0)
         operands = (self._rewrite_value(value, 0 if is_filter else i) for i, value in enumerate(condition.arguments))
         return replace(condition, arguments=tuple(operands))

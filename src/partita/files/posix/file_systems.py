@@ -3,6 +3,7 @@
 import functools
 import os
 import re
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ _LOCAL_FILE_SYSTEMS = frozenset({"btrfs", "ext2", "ext3", "ext4", "f2fs", "overl
 _NON_ATOMIC_FILE_SYSTEMS = frozenset({"gcsfuse", "geesefs", "goofys", "rclone", "s3fs", "seaweedfs"})
 _GENERATED_INODE_FILE_SYSTEMS = _NON_ATOMIC_FILE_SYSTEMS | {"blobfuse2", "mountpoint-s3", "sshfs", "exfat", "vfat"}
 """A mount of these numbers a file when it looks the file up."""
+_MASTER_INFO_INODE = 0x7FFFFFFF
 _MAX_CACHE_SECONDS = 600
 _NFS_CACHE_OPTIONS = ("acregmin", "acregmax", "acdirmin", "acdirmax", "actimeo")
 
@@ -21,10 +23,24 @@ class Mount(NamedTuple):
     file_system: str
     options: list[str]
     source: str
+    mount_point: str
 
     @property
     def is_local(self) -> bool:
         return self.file_system in _LOCAL_FILE_SYSTEMS
+
+    @property
+    def has_moosefs_name(self) -> bool:
+        """Unless it is given an fsname, mfsmount names its source HOST:PORT[/SUBDIRECTORY]."""
+        return self.file_system == "fuse.mfs" or self.source.startswith("mfs#")
+
+    def is_moosefs(self) -> bool:
+        """Under any name, the root of a MooseFS mount has a virtual file with a fixed inode number."""
+        if self.has_moosefs_name or self.file_system.partition(".")[0] != "fuse":
+            return self.has_moosefs_name
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            return os.lstat(f"{self.mount_point}/.masterinfo").st_ino == _MASTER_INFO_INODE
+        return False
 
 
 def is_on_network_mount(path: str) -> bool:
@@ -60,16 +76,20 @@ def has_stable_inodes(device: int) -> bool:
 def is_moosefs_device(device: int) -> bool:
     """Not cached, because a later mount can reuse an st_dev."""
     mount = _find_device_mount(device)
-    return mount is not None and (mount.file_system == "fuse.mfs" or mount.source.startswith(("mfs#", r"mfs\043")))
+    return mount is not None and mount.is_moosefs()
 
 
 def _find_device_mount(device: int) -> Mount | None:
-    device_field = f"{os.major(device)}:{os.minor(device)}"
-    for line in os.fsdecode(Path("/proc/self/mountinfo").read_bytes()).splitlines():
-        if (fields := line.split(" "))[2] == device_field:
-            file_system, source, options = fields[fields.index("-") + 1 :]
-            return Mount(file_system, options.split(","), source)
+    device_field = f"{os.major(device)}:{os.minor(device)}".encode()
+    for line in Path("/proc/self/mountinfo").read_bytes().splitlines():
+        if (fields := line.split(b" "))[2] == device_field:
+            file_system, source, options = map(_decode_field, fields[fields.index(b"-") + 1 :])
+            return Mount(file_system, options.split(","), source, _decode_field(fields[4]))
     return None
+
+
+def _decode_field(field: bytes) -> str:
+    return os.fsdecode(_OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), field))
 
 
 def read_mount_table() -> bytes:
@@ -111,10 +131,8 @@ def parse_mount_table(mount_table: bytes) -> dict[str, Mount]:
     mounts = {}
     for fields in map(bytes.split, mount_table.splitlines()):
         if len(fields) >= 4 and not fields[0].startswith(b"#"):
-            source, mount_point, file_system, options = (
-                os.fsdecode(_OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), field)) for field in fields[:4]
-            )
-            mounts[os.path.normpath(mount_point)] = Mount(file_system, options.split(","), source)
+            source, mount_point, file_system, options = map(_decode_field, fields[:4])
+            mounts[os.path.normpath(mount_point)] = Mount(file_system, options.split(","), source, mount_point)
     return mounts
 
 
