@@ -52,7 +52,7 @@ def test_pauses_within_a_chunk_start_no_write_session(moosefs, tmp_path):
             file.write(block)
             time.sleep(PAUSE_SECONDS)
         file.finish()
-    assert 1 <= counts["WRITE"] <= 4  # A busy machine can pause the writing thread. Each pause would make it 15.
+    assert 2 <= counts["WRITE"] <= 5  # A busy machine can pause the writing thread. Each pause would make it 15.
     assert (reader / "slow").read_bytes() == block * (CHUNK_BYTES // BUFFER_BYTES - 1)
 
 
@@ -68,7 +68,7 @@ def test_file_of_several_write_sessions_logs_no_write_times(moosefs, is_output):
             file.write(bytes(2 * BUFFER_BYTES))
             time.sleep(1.1)
         file.finish()
-    assert (counts["AMTIME"], counts["ATTR"]) == (0, 2)
+    assert counts["AMTIME"] <= 1 and counts["ATTR"] == 2  # A report can precede the first ATTR.
     assert started_at < (reader / name).stat().st_mtime < time.time() + 1
 
 

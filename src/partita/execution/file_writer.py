@@ -17,6 +17,8 @@ from partita.execution.write_verifier import WriteVerifier
 from partita.files.posix.direct_io import bypass_page_cache
 from partita.files.posix.file_systems import is_moosefs_device
 
+_FIRST_WRITE_BYTES = 2 * BUFFER_BYTES
+"""Of an output file. Saturated storage starts early, and is still busy with these bytes when the chunk is complete."""
 _FUTURE_SECONDS = 86_400
 _Buffer = tuple[memoryview, ExitStack]
 """Closing the stack returns the memory."""
@@ -92,12 +94,9 @@ class DurableFileWriter(ExitStack):
             if self._buffer_permits and not is_moosefs_device(os.fstat(self.descriptor).st_dev):
                 self._buffer_permits = None
         self._full_buffers.append(self._buffer)
-        if not (self.size_bytes % CHUNK_BYTES and self._acquire_permit()):
-            if self._buffer_permits and not self._has_future_time:
-                # Otherwise the master logs a new modification time for each second with a write.
-                os.utime(self.descriptor, (future_time := time.time() + _FUTURE_SECONDS, future_time))
-                self._has_future_time = True
-            self._start_write()
+        is_due = self.size_bytes % CHUNK_BYTES == 0 or (self._is_output and self.size_bytes == _FIRST_WRITE_BYTES)
+        if is_due or not self._acquire_permit():
+            self._start_write(sets_future_time=bool(self._buffer_permits) and not self._has_future_time)
         lease = self._resources.enter_context(ExitStack())
         self._buffer = lease.enter_context(borrow_buffer()), lease
 
@@ -113,20 +112,24 @@ class DurableFileWriter(ExitStack):
             self._buffer[1].callback(permits.release)
         return is_acquired
 
-    def _start_write(self) -> None:
+    def _start_write(self, sets_future_time: bool = False) -> None:
         if self._pending_write is not None:
             self._pending_write.result()
             self._verifier.start_read()
         else:
             self._first_write_time = time.monotonic()
-        self._pending_write = self._threads.submit(self._write_buffers, self._full_buffers)
+        self._pending_write = self._threads.submit(self._write_buffers, self._full_buffers, sets_future_time)
+        self._has_future_time |= sets_future_time
         self._full_buffers = []
 
-    def _write_buffers(self, buffers: list[_Buffer]) -> None:
+    def _write_buffers(self, buffers: list[_Buffer], sets_future_time: bool) -> None:
         while buffers:
             data, lease = buffers.pop(0)
             self._write_fully(data)
             lease.close()
+            if sets_future_time:  # Otherwise the master logs a new modification time for each second with a write.
+                os.utime(self.descriptor, (future_time := time.time() + _FUTURE_SECONDS, future_time))
+                sets_future_time = False
 
     def _write_fully(self, data: memoryview) -> None:
         remaining = data
