@@ -70,6 +70,8 @@ def _iterate_preferred_ids(task: TaskState) -> Iterator[str]:
     file_count = sum(len(item.find_overlapping(task.spec.key_range)) for item in ranges) // task.spec.part_count
     if file_count >= _MIN_SHARED_FILE_COUNT and not task_set.requirements.versions:
         yield task_set.latest_worker_ids.get(task.spec.part_index, "")
+        if len(task_set.tasks) <= _MAX_INSPECTED_WORKER_COUNT:  # For the remainder of a prefix.
+            yield from (item.worker_id for item in task_set.tasks_by_key if item.spec.part_count == 1)
 
 
 def _list_reader_sets(run_set: TaskSet) -> list[TaskSet]:

@@ -159,7 +159,7 @@ class MergePlanner:
         reader_weight += self._price_blocks(total_bytes + self.other_input_bytes)
         max_bytes = grow_task_limit(config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
         few_count = min(busy_count, max(min(reader_count, file_count), _FEW_MERGE_TASK_COUNT))
-        counts = {few_count, busy_count, *((few_count // 3, few_count // 9) if config.is_storage_remote else ())}
+        counts = {few_count, busy_count, *(few_count // 3**n for n in range(5) if config.is_storage_remote)}
         min_count = max(math.ceil(total_bytes / max_bytes), 1)
         steps = [self.price_step(count) for count in {max(min_count, count) for count in counts}]
         candidates = [Levels(file_count * reader_weight, ())]
