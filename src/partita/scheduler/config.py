@@ -64,6 +64,8 @@ class SchedulerConfig(Record, frozen=True):
     min_speculation_seconds: float = 1.0
     max_task_seconds: float = 120.0
     """If the median task of a stage takes longer, its tasks are split."""
+    min_paced_task_count: int = 128
+    """From this many prefetched tasks in one wave, only half run at once while they wait for storage."""
     min_prefix_task_seconds: float = 3.0
     """A task that is expected to be shorter commits no prefix."""
 
