@@ -23,7 +23,7 @@ from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph.indexes import RangeIndex
 from partita.scheduler.graph.layout import TaskSpec, divide_task
 from partita.scheduler.sizing import grouping
-from partita.scheduler.sizing.pricing import Capacity, compute_open_cost_bytes
+from partita.scheduler.sizing.pricing import Capacity, compute_open_cost_bytes, compute_read_share
 from partita.scheduler.sizing.profile import SizeProfile
 from partita.scheduler.sizing.sizing import grow_task_limit
 
@@ -155,14 +155,15 @@ class MergePlanner:
     def choose_levels(self, file_count: int, reader_count: int, max_range_count: int) -> Levels:
         """Return the cheapest sequence of up to _MAX_DEPTH levels. Each reader overlaps file_count files."""
         config, total_bytes, busy_count = self.config, self.total_bytes, self._busy_slot_count
-        reader_weight = max(reader_count, self._min_file_weight)
-        reader_weight += self._price_blocks(total_bytes + self.other_input_bytes)
+        block_cost = self._price_blocks(total_bytes + self.other_input_bytes)
+        reader_weight = max(reader_count, self._min_file_weight) + block_cost
+        read_share = compute_read_share(file_count, self.stored_bytes, config)
         max_bytes = grow_task_limit(config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
         few_count = min(busy_count, max(min(reader_count, file_count), _FEW_MERGE_TASK_COUNT))
         counts = {few_count, busy_count, *(few_count // 3**n for n in range(5) if config.is_storage_remote)}
         min_count = max(math.ceil(total_bytes / max_bytes), 1)
         steps = [self.price_step(count) for count in {max(min_count, count) for count in counts}]
-        candidates = [Levels(file_count * reader_weight, ())]
+        candidates = [Levels(file_count * (max(reader_count * read_share, self._min_file_weight) + block_cost), ())]
         for step, depth in itertools.product(steps + self.group_steps, range(1, _MAX_DEPTH + 1)):
             shapes = []
             cost = depth * (self.stage_cost + step.cost)
@@ -170,8 +171,11 @@ class MergePlanner:
             max_fan_in = config.max_merge_fan_in * (self.capacity.group_slot_count if step.is_grouped else 1)
             for remaining_depth in range(depth, 0, -1):
                 # The product of the remaining steps' costs is fixed, so their sum is least when they are equal.
-                step_cost = (part_count * reader_weight * step.weight**remaining_depth) ** (1 / (remaining_depth + 1))
-                range_cost = part_count / step.task_count * step.weight
+                read_count = part_count * (
+                    1 if shapes else max(read_share, min(self._min_file_weight / step.weight, 1))
+                )
+                step_cost = (read_count * reader_weight * step.weight**remaining_depth) ** (1 / (remaining_depth + 1))
+                range_cost = read_count / step.task_count * step.weight
                 range_count = min(max(round(step_cost / range_cost), range_count), max_range_count)
                 # One group too many would need a wave of its own, and too few would leave workers idle.
                 count = (math.floor if step.is_grouped else math.ceil)(step.task_count / range_count)

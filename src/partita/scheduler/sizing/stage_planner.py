@@ -34,7 +34,7 @@ from partita.scheduler.sizing.input_sizes import (
     requires_single_task,
 )
 from partita.scheduler.sizing.merging import MergePlanner, Reader, list_task_counts
-from partita.scheduler.sizing.pricing import Capacity
+from partita.scheduler.sizing.pricing import Capacity, compute_read_share
 from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, build_range_profile
 from partita.scheduler.sizing.scan_layout import ScanPricer, build_scan_pricer
 
@@ -232,7 +232,10 @@ class StagePlanner:
         written_count = (
             len(self.plan.stages[task_set.plan_index].output_exchange_indexes) if task_set.kind == "query" else 0
         )
-        open_count = sum(file_counts) + written_count * config.task_cost_open_count // 2
+        open_count = written_count * config.task_cost_open_count // 2
+        for item, count in zip(task_set.inputs, file_counts, strict=True):
+            stored_bytes = sum(file.size_bytes for file in item.exchange_index.files) if config.has_bundles else 0
+            open_count += math.ceil(count * compute_read_share(count, stored_bytes, config))
         few_sizes = sizing.limit_reader_count(sizes, open_count, slot_count, max_bytes, config)
         if len(few_sizes) >= min(len(sizes), slot_count):
             return few_sizes
