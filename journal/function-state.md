@@ -83,10 +83,10 @@ caches a call fills, so `process_state.py` lists them.
 
 ## What remains
 
-- **A package that is imported on demand without being required**, such as a plugin, is compared only if a statement assigns
-  one of its variables, and the source of a compared package names it. Comparing all loaded packages
-  would make each function depend on the notebook's plots, and require Matplotlib on workers (`test_undeclared_packages.py`).
+- **A package that is imported on demand without being required** is compared only if [something names it](bugs/bug-plugin-setting-not-sent.md)
+  (`test_undeclared_packages.py`).
 - **Credentials that the program gives a compared package are stored with the job**, like any other variable. No rule tells a key from a setting.
+- **`tempfile.tempdir` is not sent**, on purpose. Like `TMPDIR`, it names a directory of one machine, which a worker may lack.
 - **Hidden native state** has had five attempts, and gets no further rule (`test_unreadable_state.py`). Only the sampled calls refused
   its two recorded programs, and a program whose native change only one late row reads still committed a wrong row with them. With the
   native rules disabled, five refusal tests gave wrong results, so those rules stay.

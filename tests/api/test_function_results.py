@@ -54,6 +54,8 @@ def call_function(session, function, return_type="BIGINT", kind="scalar", **opti
         ("2026-01-02T12:00:00-05:00", "TIMESTAMP"),
         ("2026-01-02 12:00:00.123456789", "TIMESTAMP"),
         ("2026-01-02 12:00:00", "TIME"),
+        ("2026-01-02", "TIME"),
+        (datetime.date(2026, 1, 2), "TIME_NS"),
         ([1.0, 0.5], "BIGINT[]"),
         (np.array([1.0, 0.5]), "TINYINT[2]"),
         ({"label": "en", "scor": 1}, LABEL_TYPE),

@@ -12,7 +12,7 @@ import partita
 from partita.udf.packages import hash_builds
 from tests.api.test_installed_modules import list_distribution_files
 from tests.support.cluster import Cluster
-from tests.support.stored_functions import write_files
+from tests.support.stored_functions import run_python, write_files
 
 
 def strip_text(text: str) -> str:
@@ -83,3 +83,73 @@ def test_job_cannot_mix_builds_of_one_version(tmp_path, monkeypatch):
             job.resume()
             with pytest.raises(partita.JobFailedError, match="Give all workers the same build"):
                 job.wait()
+
+
+def test_upgrade_on_the_workers_alone_changes_a_cached_result(tmp_path, caplog):
+    def get_score(key):
+        import text_scorer
+
+        return text_scorer.get_score()
+
+    pq.write_table(pa.table({"id": [1]}), tmp_path / "input.parquet")
+    scores = []
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        for score in (1, 2):
+            worker = cluster.start_worker(environment={"PYTHONPATH": install_scorer(tmp_path / str(score), score)})
+            with partita.connect(cluster.storage.directory) as session:
+                session.create_function("get_score", get_score, ["BIGINT"], "BIGINT", version="1", cache=True)
+                rows = session.read_parquet(tmp_path / "input.parquet").select("get_score(id) AS score")
+                scores += rows.to_arrow()["score"].to_pylist()
+            worker.process.kill()
+            cluster.wait_for_workers(0)
+    assert scores == [1, 2]
+    assert "no job reuses the results of function get_score, because it may import text_scorer" in caplog.text
+
+
+def test_refresh_reads_the_new_file_of_a_module_that_only_workers_can_import(tmp_path, monkeypatch):
+    def get_word(key):
+        import device_words
+
+        return device_words.WORD
+
+    source = "import os, pathlib\nDEVICE = os.environ['MODEL_DEVICE']\n"
+    source += "WORD = pathlib.Path(__file__).with_name('word.txt').read_text()"
+    write_files(tmp_path, {"program/device_words.py": source})
+    monkeypatch.syspath_prepend(tmp_path / "program")
+    pq.write_table(pa.table({"id": [1]}), tmp_path / "input.parquet")
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        cluster.start_worker(environment={"MODEL_DEVICE": "gpu"})
+        with partita.connect(cluster.storage.directory) as session:
+            session.create_function("get_word", get_word, ["BIGINT"], "VARCHAR", version="1", cache=True)
+            for word in ("old", "new"):
+                write_files(tmp_path, {"program/word.txt": word})
+                rows = session.read_parquet(tmp_path / "input.parquet").select("get_word(id) AS word")
+                status = rows.write_delta(tmp_path / "table", overwrite=True).wait()
+            assert session.sql(f"FROM delta_scan('{tmp_path}/table')").to_arrow()["word"].to_pylist() == ["new"]
+    assert "get_word may import device_words, whose import raises KeyError" in status.table.note
+
+
+_OPTIONAL_IMPORT = "try: import absent as parser\nexcept ImportError: "
+
+
+@pytest.mark.parametrize(
+    ("source", "is_reusable"),
+    [
+        (f"{_OPTIONAL_IMPORT}import json as parser\ndef get(): return parser", True),
+        ("def get(): import json\ndef plot(): import absent", True),
+        ("def get(): import words", True),
+        ("def get(): from . import absent", True),
+        (f"{_OPTIONAL_IMPORT}pass\ndef get(): return parser", False),
+        ("def load(): from absent.models import Model\ndef get(): return load()", False),
+        ("import importlib\nNAME = 'absent'\ndef get(): return importlib.import_module(NAME)", False),
+        ("def get(): import model", False),
+    ],
+    ids=["fallback", "unused", "lazy", "relative", "undefined", "callee", "computed", "in_lazy_module"],
+)
+def test_only_an_import_that_workers_may_resolve_differently_ends_reuse(tmp_path, source, is_reusable):
+    write_files(tmp_path, {"rules.py": source, "words.py": "import json", "model.py": "def load(): import absent"})
+    program = "import rules\nfrom partita.udf.capture import capture_code\n"
+    reason = run_python("-c", f"{program}print(capture_code(rules.get).unreusable_reason)", cwd=tmp_path)
+    assert reason.partition(",")[0] == ("" if is_reusable else "may import absent")

@@ -223,6 +223,47 @@ def test_native_value_that_an_import_registers_is_created_by_the_same_import(tmp
     assert evaluate_on_worker(tmp_path, files, "import engine; engine.load_plugin()", function) == "['0cc1']"
 
 
+PLUGIN_FILES = {
+    "site-packages/engine/__init__.py": "LIMIT = 1\ndef set_limit(limit):\n global LIMIT\n LIMIT = limit",
+    "site-packages/engine-1.dist-info/METADATA": "Name: engine\nVersion: 1",
+    "site-packages/engine-1.dist-info/RECORD": "engine/__init__.py,,",
+    "site-packages/engine-1.dist-info/entry_points.txt": "[registry.backends]\ndefault = engine",
+    "site-packages/reader.py": "def get_limit(name): return __import__(name).LIMIT",
+    "site-packages/registry.py": "from importlib.metadata import entry_points\n"
+    "def get_limit(): return entry_points(group='registry.backends')['default'].load().LIMIT",
+}
+
+
+@pytest.mark.parametrize(
+    ("statements", "function"),
+    [
+        ("import engine, reader; engine.LIMIT = 5", "lambda: reader.get_limit('engine')"),
+        ("import engine, reader; engine.set_limit(5); NAME = 'engine'", "lambda: reader.get_limit(NAME)"),
+        ("import engine, reader; engine.set_limit(5)", "lambda name='engine': reader.get_limit(name)"),
+        ("import registry; from engine import set_limit; set_limit(5)", "lambda: registry.get_limit()"),
+    ],
+    ids=["constant", "variable", "default", "entry_point"],
+)
+def test_setting_of_a_plugin_is_sent(tmp_path, statements, function):
+    assert evaluate_on_worker(tmp_path, PLUGIN_FILES, statements, function) == "5"
+
+
+def test_plugin_of_an_unused_package_is_not_compared(tmp_path):
+    write_files(tmp_path, PLUGIN_FILES)
+    program = "import sys; sys.path.insert(0, 'site-packages')\nimport engine, reader; engine.set_limit(5)\n"
+    program += "from partita.udf.capture import capture_code\nprint(capture_code(lambda: reader).package_versions)"
+    assert run_python("-c", program, cwd=tmp_path) == "{}"
+
+
+def test_each_capture_compares_an_unstable_variable_again(tmp_path):
+    files = {"site-packages/engine.py": "import time\nOPTIONS = {'started_at': time.time(), 'limit': 1}\n"}
+    files["site-packages/engine.py"] += "def get_options(): return OPTIONS"
+    statements = "import engine\nfrom partita.udf.capture import capture_code\n"
+    statements += "def get_limit(): return engine.get_options()['limit']\n"
+    statements += "capture_code(get_limit)\nengine.get_options()['limit'] = 5"
+    assert evaluate_on_worker(tmp_path, files, statements, "get_limit") == "5"
+
+
 def test_warning_filters_are_sent(tmp_path):
     definitions = """
 import warnings

@@ -9,14 +9,15 @@ from tests.support.cluster import Cluster
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 
-@mark_known_issue("a change of a package on the workers alone does not end reuse")
-def test_changed_package_of_the_workers_ends_reuse(tmp_path):
+@mark_known_issue("another build of the submitter's package version on the workers alone does not end reuse")
+def test_changed_build_of_the_workers_ends_reuse(tmp_path, monkeypatch):
     def get_score(key):
         import text_scorer
 
         return text_scorer.get_score()
 
     pq.write_table(pa.table({"id": [1]}), tmp_path / "input.parquet")
+    monkeypatch.syspath_prepend(install_scorer(tmp_path / "submitter", 1))
     scores = []
     with Cluster(tmp_path) as cluster:
         cluster.start_driver()

@@ -71,12 +71,15 @@ class PythonFunction(Record, frozen=True):
     """Its results are kept in retained state, by the digest of their arguments."""
     variable_digests: dict[str, str] = {}
     """For messages: those of the sent variables of modules that code_digest covers, by qualified name."""
+    unreusable_reason: str = ""
+    """If code_digest may not cover what workers import: a clause that follows the function's name, and a remedy."""
 
     @property
     def identity(self) -> str:
         """Equal if two submissions belong to the same job."""
         files = tuple(FunctionFile(*item) for item in sorted((file.name, file.content_hash) for file in self.files))
-        portable = replace(self, code=b"" if self.code_digest else self.code, files=files, variable_digests={})
+        code = b"" if self.code_digest else self.code
+        portable = replace(self, code=code, files=files, variable_digests={}, unreusable_reason="")
         return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(portable))
 
     @property
@@ -87,7 +90,7 @@ class PythonFunction(Record, frozen=True):
     @property
     def reuse_identity(self) -> str | None:
         """Equal if a later job may reuse the function's results. None if no job may."""
-        is_reusable = self.version and self.on_error == "raise"
+        is_reusable = self.version and self.on_error == "raise" and not self.unreusable_reason
         return self.result_identity if is_reusable else None
 
     @property
@@ -104,6 +107,8 @@ def explain_unreusable_results(functions: Iterable[PythonFunction]) -> str:
                 f"the Python function {function.name} returns NULL after an error, which may be transient. "
                 'Omit on_error="null", and return None for the errors that depend on the row'
             )
+        if function.kind != "batch" and function.version and function.unreusable_reason:
+            return f"the Python function {function.name} {function.unreusable_reason}"
         if function.kind != "batch" and function.reuse_identity is None:
             return (
                 f'the Python function {function.name} has no version. Pass version="1" to create_function, '

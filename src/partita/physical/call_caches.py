@@ -39,7 +39,11 @@ def find_cache(call: Expression, context: PlanContext) -> str:
         return ""  # An error could become another value than NULL.
     attributes = dict.fromkeys(node for node in nodes if isinstance(node, Attribute))
     arguments = {item: compute_fingerprint(index, str(item.type)) for index, item in enumerate(attributes)}
-    identities = {name: item.result_identity for name, item in context.functions.items() if item.version}
+    identities = {
+        name: item.result_identity
+        for name, item in context.functions.items()
+        if item.version and not item.unreusable_reason
+    }
     if not (fingerprint := fingerprint_expression(call, arguments, replace(context, function_identities=identities))):
         return ""
     scope = RESULT_VERSION, context.setting_statements, os.getuid()

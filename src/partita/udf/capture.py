@@ -65,6 +65,8 @@ class CapturedCode:
     """Of the variables that digest covers because they differ from a plain import."""
     library_variables: tuple[str, ...]
     """Those among them that the program has changed in installed modules."""
+    unreusable_reason: str
+    """That of PythonFunction."""
 
 
 @dataclass(frozen=True)
@@ -154,10 +156,11 @@ def _capture_code(
             if changes != dependencies.changes:
                 process.stop()
                 state_digest = _check_state(dependencies := Dependencies(function, root_names, changes))
+                new_names, fresh = package_names | dependencies.list_packages(), None
+            if fresh is None and new_names == package_names:  # Another comparison would outdate the import.
                 dependencies, fresh = _find_import(function, root_names, dependencies, state_digest, process)
                 new_names = package_names | dependencies.list_packages()
-        if fresh is None:
-            dependencies, fresh = _find_import(function, root_names, dependencies, state_digest, process)
+        assert fresh is not None
         is_verified = fresh is _verified_imports.get(state_digest)
         captured = _build_code(function, dependencies, fresh, None if is_verified else process)
     except UsageError as error:
@@ -323,7 +326,24 @@ def _build_code(
         list_missing_modules(external_names),
         {str(key): dependencies.descriptions[key].digest for key in sent_keys},
         tuple(str(key) for key in sent_keys if key in dependencies.changes.changed_keys),
+        _explain_unknown_imports(dependencies, fresh),
     )
+
+
+def _explain_unknown_imports(dependencies: Dependencies, fresh: _FreshImport) -> str:
+    """Returns "" unless a call may import a module whose version or files only workers can read."""
+    if missing_names := list_missing_modules(dependencies.list_deferred_imports()):
+        return (
+            f"may import {missing_names[0]}, which is not installed on the submitting machine, so an upgrade on the "
+            "workers would go unnoticed. Install the workers' version where you submit the job"
+        )
+    for name in dependencies.list_lazy_modules():
+        if error_name := fresh.lazy_files.get(name, OpenedFiles()).error_name:
+            return (
+                f"may import {name}, whose import raises {error_name} on the submitting machine, so a change of its "
+                "files would go unnoticed. Move the statement that fails into a functools.cache loader"
+            )
+    return ""
 
 
 def _compare_loaded_code(function: object, code: bytes, comparison: Comparison, process: ChildProcess) -> None:

@@ -181,7 +181,9 @@ def _build_function(
 
     files = tuple(read_function_file(path)[0] for path in file_paths)
     captured = capture_code(value, file_paths)
-    if options.get("version") and captured.library_variables:
+    if options.get("version") and captured.unreusable_reason:
+        _log_unreusable_results(name, captured.unreusable_reason)
+    elif options.get("version") and captured.library_variables:
         _log_library_variables(name, tuple((key, captured.variable_digests[key]) for key in captured.library_variables))
     return PythonFunction(
         name,
@@ -195,8 +197,15 @@ def _build_function(
         package_versions=captured.package_versions,
         missing_modules=captured.missing_modules,
         variable_digests=captured.variable_digests,
+        unreusable_reason=captured.unreusable_reason,
         **options,
     )
+
+
+@functools.lru_cache(256)
+def _log_unreusable_results(function_name: str, reason: str) -> None:
+    """Logs each reason once, although each action captures the function again."""
+    _logger.warning("note: no job reuses the results of function %s, because it %s", function_name, reason)
 
 
 @functools.lru_cache(256)

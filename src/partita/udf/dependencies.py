@@ -20,6 +20,7 @@ from partita.udf.library_changes import LibraryChanges
 from partita.udf.library_variables import (
     find_holders,
     find_optional_packages,
+    find_plugin_packages,
     list_named_values,
     list_named_variables,
     list_package_callees,
@@ -109,6 +110,21 @@ class Dependencies:
             found |= new_names
         return sorted(name for name in found if not name.endswith(".__main__"))
 
+    def list_deferred_imports(self) -> set[str]:
+        """Returns the external modules whose import on a worker no comparison of variables covers.
+
+        Those are the imports of a call, and the failed ones of a loaded module that have left a used name undefined.
+        """
+        scopes = [(self.module_code[name], dict[str, Any]()) for name in self.list_lazy_modules()]
+        for function in self.used_functions:
+            variables = function.__globals__
+            scopes.append((names := collect_code_names(function.__code__, variables.get("__package__")), variables))
+            undefined_names = names.global_names - variables.keys() - vars(builtins).keys()
+            if undefined_names and (module_code := self.module_code.get(get_globals_module(function) or "")):
+                scopes.append((module_code, variables))
+        imported_names = {name for names, variables in scopes for name in _list_imports(names, variables)}
+        return {name for name in imported_names if name.partition(".")[0] not in self.modules}
+
     def list_function_names(self) -> set[str]:
         """Returns the names in the functions that a call may run, including those of the modules imported on demand."""
         sources = (source for name, source in self.modules.items() if name not in self._loaded_names)
@@ -122,6 +138,12 @@ class Dependencies:
         callees = list_package_callees(functions)
         names = {name for item in callees for name in collect_code_names(item.__code__).imported_names}
         package_names = list_used_packages(self.external_names) | {name.partition(".")[0] for name in names}
+        texts = {item for item in self.named_values if type(item) is str}
+        for function in self.used_functions:
+            defaults = *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
+            texts |= collect_code_names(function.__code__).strings | {item for item in defaults if type(item) is str}
+        if plugin_names := find_plugin_packages(self.uses, package_names, texts):
+            package_names |= list_used_packages(plugin_names)
         return package_names | find_optional_packages(self.uses.other_uses, package_names)
 
     def list_used_descriptions(self) -> list[Description]:
@@ -234,12 +256,9 @@ class Dependencies:
         self._add_modules(name for name in self._loaded_names if name.startswith(prefixes))
 
     def _add_imports(self, names: CodeNames, variables: Mapping[str, object]) -> None:
-        """A computed name is assumed to begin with one of the code's strings. A worker cannot import another."""
         self._add_modules(names.imported_names)
-        if names.has_dynamic_import:
-            for text in names.strings | {value for value in variables.values() if type(value) is str}:
-                if _MODULE_NAME_PATTERN.fullmatch(name := text.rstrip(".")):
-                    self._add_modules([name, *list_submodules(name)])
+        for name in _list_computed_imports(names, variables.values()):
+            self._add_modules([name, *list_submodules(name)])
 
     def _add_modules(self, names: Iterable[str]) -> None:
         for name in names:
@@ -254,6 +273,16 @@ class Dependencies:
             source = self.modules[name] = _read_source(spec)
             self.module_code[name] = collect_code_names(_compile_source(source), spec.parent)
             self._add_imports(self.module_code[name], getattr(sys.modules.get(name), "__dict__", {}))
+
+
+def _list_imports(names: CodeNames, variables: Mapping[str, object]) -> set[str]:
+    return names.imported_names | _list_computed_imports(names, map(variables.get, names.global_names))
+
+
+def _list_computed_imports(names: CodeNames, values: Iterable[object]) -> set[str]:
+    """A computed name is assumed to begin with one of the code's strings. A worker cannot import another."""
+    texts = names.strings | {value for value in values if type(value) is str} if names.has_dynamic_import else ()
+    return {name for text in texts if _MODULE_NAME_PATTERN.fullmatch(name := text.rstrip("."))}
 
 
 def _read_source(spec: ModuleSpec) -> ModuleSource:

@@ -31,6 +31,8 @@ class OpenedFiles:
     data_files: dict[str, bytes] = field(default_factory=dict)
     native_files: dict[str, str] = field(default_factory=dict)
     inputs: ImportInputs = field(default_factory=ImportInputs)
+    error_name: str = ""
+    """The class of the exception that ended the import, which may otherwise have opened further files."""
 
 
 @dataclass(frozen=True)
@@ -62,9 +64,11 @@ def import_lazy_modules(tree: SourceTree, names: Iterable[str]) -> dict[str, Ope
     result: dict[str, OpenedFiles] = {}
     for name in names:
         earlier_names = set(sys.modules)
-        # The import may need a package or device that only workers have.
-        with _record_files(tree, has_native_state=True) as files, suppress(Exception, SystemExit):
-            importlib.import_module(name)
+        with _record_files(tree, has_native_state=True) as files:
+            try:
+                importlib.import_module(name)
+            except (Exception, SystemExit) as error:  # The import may need a package or device that only workers have.
+                files.error_name = type(error).__name__  # Its message may quote a secret.
         result = dict.fromkeys({name} | (sys.modules.keys() - earlier_names) & tree.modules.keys(), files) | result
     return result
 

@@ -79,6 +79,16 @@ class Baseline:
     """Without the program's local modules."""
     configured: LibraryDigests = field(default_factory=LibraryDigests)
     """Of the modules that are loaded after the import of the function's local modules."""
+    program_leaves: dict[VariableKey, tuple[int | None, Leaves]] = field(default_factory=dict)
+    """Of the program's variables, each with the digest that the variable had when they were computed."""
+
+    def hash_program_leaves(self, program: LibraryDigests, keys: Iterable[VariableKey]) -> dict[VariableKey, Leaves]:
+        digests = {key: _get_digest(program.modules, key) for key in keys}
+        known_keys = {key for key, (digest, _) in self.program_leaves.items() if digests.get(key) == digest is not None}
+        self.program_leaves |= {
+            key: (digests[key], item) for key, item in hash_leaves(digests.keys() - known_keys).items()
+        }
+        return {key: self.program_leaves[key][1] for key in digests}
 
     def hash_pristine_modules(self, package_names: set[str]) -> None:
         """Adds the modules of package_names and of the standard library that the program has loaded to pristine."""
@@ -100,6 +110,7 @@ def find_changes(
 
     Without sends_caches, omits the variables that are named as caches even if they have a setter.
     """
+    _list_module_functions.cache_clear()
     fresh = baseline.pristine.modules | baseline.configured.modules
     configured_keys = _list_differences(baseline.configured.modules, baseline.pristine.modules)
     configured_keys = {key for key in configured_keys if not _is_result(key) and key not in (_OPENER_KEY, _CONSOLE_KEY)}
@@ -133,10 +144,12 @@ def find_changes(
             initializers = needed
             break
         initializers = {key: item for key, item in initializers.items() if key in equal_keys}
+    changed_keys -= _list_uncopyable_results(changed_keys)  # Often the only difference, which then needs no controls.
     results = _inspect_in_controls(baseline.root_names, changed_keys | configured_keys, _CONTROL_SEEDS)
     controls = {key: [leaves for leaves, _ in items] for key, items in results.items()}
     configured_keys = {key for key in configured_keys if not _has_unstable_value(controls[key])}
-    leaves = hash_leaves(key for key in changed_keys - configured_keys if _get_digest(fresh, key) != hash_value(None))
+    set_keys = (key for key in changed_keys - configured_keys if _get_digest(fresh, key) != hash_value(None))
+    leaves = baseline.hash_program_leaves(program, set_keys)
     reordered_keys = [key for key in leaves if _differs_in_stable_order(leaves[key], controls[key])]
     for key, items in _inspect_in_controls(baseline.root_names, reordered_keys, _FURTHER_SEEDS).items():
         controls[key] += [item for item, _ in items]
@@ -144,10 +157,8 @@ def find_changes(
     changed_keys -= {key for key in leaves if _is_import_noise(key, leaves[key], controls[key], uses)}
     # An update in place would also change the variables that keep the object which the program has replaced.
     changed_keys |= {alias for key in changed_keys for alias in results[key][0][1] if alias.module_name in fresh}
+    changed_keys -= _list_uncopyable_results(changed_keys)
     for key, value in list_variables((), changed_keys).items():
-        if _is_result(key) and (extract_content(value) is None or not can_copy(value)):
-            changed_keys.remove(key)  # Each process creates it again, as for the program's own loaders.
-            continue
         if (fresh_digest := _get_digest(fresh, key)) in (None, hash_value(None)):
             continue
         if _is_native_memo(key, value, fresh_digest == hash_value({}), uses):
@@ -187,6 +198,12 @@ def _holds_connection(value: object) -> bool:
 
 def _is_result(key: VariableKey) -> bool:
     return key.qualified_name.endswith(CALL_SUFFIX)
+
+
+def _list_uncopyable_results(keys: Iterable[VariableKey]) -> set[VariableKey]:
+    """Each process creates these again, as for the program's own loaders."""
+    results = list_variables((), filter(_is_result, keys))
+    return {key for key, value in results.items() if extract_content(value) is None or not can_copy(value)}
 
 
 def _list_called_loaders(program: LibraryDigests, uses: Iterable[Use]) -> set[VariableKey]:
@@ -316,12 +333,27 @@ def _list_writers(key: VariableKey) -> list[FunctionType]:
     ]
 
 
-def _list_functions(key: VariableKey) -> Iterator[FunctionType]:
-    values = [*list_variables([key.module_name]).values(), *vars(key.get_owner()).values()]
-    for value in {id(value): value for value in values}.values():
+def _list_functions(key: VariableKey) -> list[FunctionType]:
+    variables, functions = vars(key.get_owner()), _list_module_functions(key.module_name)
+    if "." in key.qualified_name:
+        return list(functions | dict.fromkeys(_unwrap_functions(variables.values())))
+    return [item for item in functions if item.__globals__ is variables]
+
+
+@functools.cache
+def _list_module_functions(module_name: str) -> dict[FunctionType, None]:
+    """Returns an ordered set. find_changes clears the cache, because the program may have patched the module."""
+    return dict.fromkeys(_unwrap_functions(list_variables([module_name]).values()))
+
+
+def _unwrap_functions(values: Iterable[Any]) -> Iterator[FunctionType]:
+    for value in list(values):
         value = value.__func__ if type(value) in (classmethod, staticmethod) else value
-        value = inspect.getattr_static(value, "__wrapped__", value) if callable(value) else value
-        if type(value) is FunctionType and ("." in key.qualified_name or value.__globals__ is vars(key.get_owner())):
+        if type(value) is FunctionType:
+            value = vars(value).get("__wrapped__", value)
+        elif callable(value):
+            value = inspect.getattr_static(value, "__wrapped__", value)
+        if type(value) is FunctionType:
             yield value
 
 

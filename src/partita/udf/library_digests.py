@@ -13,7 +13,7 @@ import sys
 import threading
 import types
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import PurePath
@@ -54,6 +54,8 @@ Leaves = dict[int, int]
 
 _Tables = dict[int, tuple[int, object]]
 """The digests of large containers by their id, each with the container."""
+_Labels = dict[int, tuple[Sequence[tuple[object, object]], object]]
+"""The labelled parts of objects by their id, each with the object."""
 
 _HEAP_TYPE_FLAG, _IMMUTABLE_TYPE_FLAG = 1 << 9, 1 << 8
 _MARSHAL_VERSION = 2
@@ -192,23 +194,32 @@ def _is_mutable_data(value: object) -> bool:
 
 def hash_leaves(keys: Iterable[VariableKey]) -> dict[VariableKey, Leaves]:
     """Tells which parts of a variable differ. An address, or the order of a container or text, is a part of its own."""
-    leaves, process_ids, tables = {}, map_process_objects().keys(), _Tables()
-    keys = list(keys)
+    leaves, process_ids, labels = dict[VariableKey, Leaves](), map_process_objects().keys(), _Labels()
+    keys, memo = list(keys), dict[int, tuple[Leaves, object]]()
     addresses = set(map(id, gc.get_objects())) if keys else set()
+    hash_text = functools.cache(lambda text: _hash_parts(sorted(_ADDRESS_PATTERN.sub("", text))))
     for key in keys:
-        parts = leaves[key] = defaultdict[int, int](int)
+        leaves[key] = {}
         with suppress(Exception, SystemExit):  # The variable may be absent, and an import may raise anything.
-            literals, objects = _list_literals(key.get_value(), process_ids, tables)
-            for path, value in literals:
-                is_address = type(value) is int and (value in addresses or value in objects)
-                content = sorted(_ADDRESS_PATTERN.sub("", value)) if type(value) is str else value
-                parts[path] += _hash_parts(["address"] if is_address else content)
-                parts[~path] = _hash_parts([parts[~path], value])
-    return {key: dict(parts) for key, parts in leaves.items()}
+            module_count, root = len(sys.modules), key.get_value()
+            if len(sys.modules) != module_count:  # The import may have changed an object.
+                memo.clear()
+                labels.clear()
+            if id(root) not in memo:  # Many modules may import one value.
+                literals, objects = _list_literals(root, process_ids, labels)
+                parts = defaultdict[int, int](int)
+                for path, value in literals:
+                    is_address = type(value) is int and (value in addresses or value in objects)
+                    content = ["address"] if is_address else value
+                    parts[path] += hash_text(value) if type(value) is str else _hash_parts(content)
+                    parts[~path] = _hash_parts([parts[~path], value])
+                memo[id(root)] = dict(parts), root
+            leaves[key] = memo[id(root)][0]
+    return leaves
 
 
 def _list_literals(
-    root: object, process_ids: Collection[int], tables: _Tables
+    root: object, process_ids: Collection[int], labels: _Labels
 ) -> tuple[list[tuple[int, Any]], dict[int, object]]:
     """Returns the literals that root reaches, each with the digest of its path, and the other objects by their id."""
     literals, objects, level = [], dict[int, object](), [(0, root)]
@@ -220,8 +231,9 @@ def _list_literals(
                 literals.append((path, value))
             elif id(value) not in objects and id(value) not in process_ids:
                 objects[id(value)] = value
-                parts = [*enumerate(_hash_table(value, tables))] or _label_parts(value)
-                level += [(_hash_parts([path, label]), item) for label, item in parts]
+                if id(value) not in labels:
+                    labels[id(value)] = [*enumerate(_hash_table(value, None))] or _label_parts(value), value
+                level += [(_hash_parts([path, label]), item) for label, item in labels[id(value)][0]]
     return literals, objects
 
 

@@ -12,8 +12,8 @@ from typing import Any
 
 from partita.udf.code_names import CodeNames, collect_code_names, list_paths
 from partita.udf.modules import get_importable_name, get_variables, is_library_module, list_loaded_modules
-from partita.udf.packages import find_package_versions, list_provided_modules
-from partita.udf.program_changes import Use, resolve_path
+from partita.udf.packages import find_package_versions, list_entry_points, list_provided_modules
+from partita.udf.program_changes import ProgramUses, Use, resolve_path
 from partita.udf.variables import (
     LITERAL_TYPES,
     VariableKey,
@@ -78,14 +78,29 @@ def list_package_callees(functions: Iterable[FunctionType]) -> list[FunctionType
 
 
 def _has_global_memo(function: FunctionType) -> bool:
-    paths = (path for path, access in list_paths(function.__code__) if access == "modify" and path[1:] == ("",))
-    return any(type(function.__globals__.get(path[0])) is dict for path in paths)
+    code = function.__code__
+    names = {*code.co_names, *code.co_varnames, *code.co_cellvars, *code.co_freevars}
+    dict_paths = {(name, "") for name in names if type(function.__globals__.get(name)) is dict}
+    return bool(dict_paths) and any(access == "modify" and path in dict_paths for path, access in list_paths(code))
 
 
 def list_used_packages(module_names: Iterable[str]) -> set[str]:
     """Returns the packages of these modules, and their requirements."""
     names = {name.partition(".")[0] for name in module_names} - {"partita"}
     return names | list_provided_modules(find_package_versions(names))
+
+
+def find_plugin_packages(uses: ProgramUses, package_names: Collection[str], texts: Iterable[str]) -> set[str]:
+    """Returns the other packages that the program imports, if one of package_names may load them by a computed name.
+
+    That name is among texts, the function's strings, or in an entry point of a group such as `PACKAGE.backends`.
+    """
+    names = {name.partition(".")[0] for name in uses.names} - {*package_names, "partita"}
+    if not (names := set(filter(is_library_module, names))):
+        return set()
+    prefixes = tuple(name + separator for name in package_names for separator in "._")
+    entries = (entry.value for entry in list_entry_points(names) if f"{entry.group}.".startswith(prefixes))
+    return names & {text.partition(":")[0].partition(".")[0] for text in (*texts, *entries)}
 
 
 def find_optional_packages(uses: Iterable[Use], package_names: Collection[str]) -> set[str]:

@@ -25,9 +25,7 @@ _INSTALLER_PATTERN = re.compile(r"^\.\./|^bin/|\.dist-info/|\.pyc$|\.pth$")
 
 def find_package_versions(module_names: Iterable[str]) -> dict[str, str]:
     """Returns, by normalized name, the distributions that provide the modules and those that these require."""
-    top_level_names = _select_top_level_names(module_names)
-    distributions = importlib.metadata.distributions() if top_level_names else ()
-    pending = [item.name for item in distributions if top_level_names & _list_top_level_names(item)]
+    pending = [item.name for item in _find_distributions(module_names)]
     versions = {}
     while pending:
         if (name := normalize_package_name(pending.pop())) in versions or name == "partita":
@@ -37,6 +35,17 @@ def find_package_versions(module_names: Iterable[str]) -> dict[str, str]:
             versions[name] = distribution.version
             pending += [match[1] for match in map(_REQUIREMENT_PATTERN.fullmatch, distribution.requires or ()) if match]
     return dict(sorted(versions.items()))
+
+
+def list_entry_points(module_names: Iterable[str]) -> list[importlib.metadata.EntryPoint]:
+    """Returns those of the distributions that provide the modules."""
+    return [entry for distribution in _find_distributions(module_names) for entry in distribution.entry_points]
+
+
+def _find_distributions(module_names: Iterable[str]) -> list[importlib.metadata.Distribution]:
+    top_level_names = _select_top_level_names(module_names)
+    distributions = importlib.metadata.distributions() if top_level_names else ()
+    return [item for item in distributions if top_level_names & _list_top_level_names(item)]
 
 
 def list_provided_modules(package_names: Iterable[str]) -> set[str]:

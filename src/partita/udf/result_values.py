@@ -240,6 +240,8 @@ def _convert_temporal(target: Any, value: Any) -> Any:
                 raise ValueError("it has a time zone")
         if _NONZERO_DIGIT.search(lost_text):
             raise ValueError
+    elif pa.types.is_time(target):
+        raise ValueError
     if _ISO_TEXT.fullmatch(text):
         with suppress(OverflowError, ValueError):  # DuckDB also accepts 24:00:00 and the year 0.
             return _parse_iso_text(target, text, parts["fraction"] if parts else "")
