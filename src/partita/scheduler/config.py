@@ -23,8 +23,8 @@ class SchedulerConfig(Record, frozen=True):
     lookup_seconds: float = 0.0
     changes_per_second: int | None = None
     """Of a metadata server that syncs each change serially, including the first open of each file on each mount."""
-    has_bundles: bool = False
-    """Readers then open one file for a stage's exchange, if sizing/pricing.py finds that it is_bundled."""
+    min_bundled_task_count: int | None = None
+    """If set, the readers of a stage with this many tasks open one bundle in place of the tasks' exchange files."""
     heartbeat_timeout_seconds: float = 10.0
     unresponsive_seconds: float = 2.5
     """A worker that is silent for this long gets no new task, and its attempts are duplicated."""
@@ -125,14 +125,12 @@ def build_config(lookup_seconds: float, is_storage_remote: bool) -> SchedulerCon
     return SchedulerConfig(is_storage_remote, lookup_seconds, tail_task_bytes=tail_task_bytes)
 
 
-def apply_change_seconds(
-    config: SchedulerConfig, change_seconds: float | None, has_bundles: bool = False
-) -> SchedulerConfig:
+def apply_change_seconds(config: SchedulerConfig, change_seconds: float | None) -> SchedulerConfig:
     """The rate is the nominal one over a power of two, so that the noise of change_seconds rarely changes a layout."""
     halving_count = min(round(math.log2(1 + (change_seconds or 0) * config.opens_per_second)), _MAX_RATE_HALVING_COUNT)
     if halving_count < 2:  # A change is about as fast as any other request.
         return config
-    return replace(config, changes_per_second=config.opens_per_second >> halving_count, has_bundles=has_bundles)
+    return replace(config, changes_per_second=config.opens_per_second >> halving_count)
 
 
 def compute_backoff_seconds(failure_count: int, config: SchedulerConfig) -> float:

@@ -83,6 +83,8 @@ class MergePlanner:
     """The readers' other inputs add sub-ranges, in each of which they read this input too."""
     capacity: Capacity
     config: SchedulerConfig
+    bundled_share: float = 0
+    """Of the exchange's files."""
 
     @cached_property
     def _open_cost_bytes(self) -> float:
@@ -157,7 +159,7 @@ class MergePlanner:
         config, total_bytes, busy_count = self.config, self.total_bytes, self._busy_slot_count
         block_cost = self._price_blocks(total_bytes + self.other_input_bytes)
         reader_weight = max(reader_count, self._min_file_weight) + block_cost
-        read_share = compute_read_share(file_count, self.stored_bytes, config)
+        read_share = compute_read_share(self.bundled_share, config)
         max_bytes = grow_task_limit(config.max_task_bytes, total_bytes, config.max_reader_task_count, config)
         few_count = min(busy_count, max(min(reader_count, file_count), _FEW_MERGE_TASK_COUNT))
         counts = {few_count, busy_count, *(few_count // 3**n for n in range(5) if config.is_storage_remote)}
@@ -165,7 +167,7 @@ class MergePlanner:
         steps = [self.price_step(count) for count in {max(min_count, count) for count in counts}]
         candidates = [Levels(file_count * (max(reader_count * read_share, self._min_file_weight) + block_cost), ())]
         for step, depth in itertools.product(steps + self.group_steps, range(1, _MAX_DEPTH + 1)):
-            shapes = []
+            shapes: list[LevelShape] = []
             cost = depth * (self.stage_cost + step.cost)
             range_count, part_count = 1, file_count
             max_fan_in = config.max_merge_fan_in * (self.capacity.group_slot_count if step.is_grouped else 1)

@@ -2,16 +2,15 @@
 
 import bisect
 import itertools
+import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
 from partita.scheduler.config import SchedulerConfig
 
 _MAX_IDLE_SLOT_SHARE = 0.1
-_MIN_BUNDLED_TASK_COUNT = 16
-_MAX_BUNDLED_TASK_COUNT = 1024
-_MAX_BUNDLED_FILE_BYTES = 1 << 30
-"""These two bound the quota that a bundle takes. A larger stage is long beside its opens, or gets merge levels."""
+_MAX_BUNDLED_TASK_COUNT = 2048
+"""The master announces each append to every mount that has opened the bundle."""
 _BUNDLED_READS_PER_SECOND = 12_000
 """Each needs a lookup of a chunk at the master, which the readers on one worker share as they do first opens."""
 
@@ -36,17 +35,16 @@ def choose_group_slot_count(worker_slot_counts: Iterable[int]) -> int:
     return counts[bisect.bisect_right(list(itertools.accumulate(counts)), _MAX_IDLE_SLOT_SHARE * sum(counts))]
 
 
-def is_bundled(task_count: int, file_bytes: float, config: SchedulerConfig) -> bool:
-    """Whether the task_count tasks of a stage append their exchange files, of about file_bytes each, to a bundle."""
-    is_within_limits = task_count <= _MAX_BUNDLED_TASK_COUNT and file_bytes <= _MAX_BUNDLED_FILE_BYTES
-    return config.has_bundles and task_count >= _MIN_BUNDLED_TASK_COUNT and is_within_limits
+def is_bundled(task_count: int, config: SchedulerConfig) -> bool:
+    """Whether the task_count tasks of a stage, unless they are groups, append their exchange files to a bundle."""
+    min_count = config.min_bundled_task_count
+    return min_count is not None and min_count <= task_count <= _MAX_BUNDLED_TASK_COUNT
 
 
-def compute_read_share(file_count: int, stored_bytes: float, config: SchedulerConfig) -> float:
-    """Return the cost of reading from one of an exchange's file_count files, in opens."""
-    if not (config.changes_per_second and is_bundled(file_count, stored_bytes / max(file_count, 1), config)):
-        return 1
-    return min(config.changes_per_second / _BUNDLED_READS_PER_SECOND, 1)
+def compute_read_share(bundled_share: float, config: SchedulerConfig) -> float:
+    """Return the mean cost, in opens, of reading from a file of an exchange. A bundle has bundled_share of them."""
+    saved_share = 1 - min((config.changes_per_second or math.inf) / _BUNDLED_READS_PER_SECOND, 1)
+    return 1 - bundled_share * saved_share
 
 
 def compute_open_cost_bytes(capacity: Capacity, stored_share: float, config: SchedulerConfig) -> float:

@@ -1,14 +1,14 @@
 """Chooses the tasks of a scan on a network mount by the predicted time until its exchange has been read."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from partita.model.plan import ExchangeInput, ExchangeOutput, Plan, ScanInput
 from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.sizing import grouping
 from partita.scheduler.sizing.merging import MergePlanner, list_task_counts
-from partita.scheduler.sizing.pricing import Capacity
+from partita.scheduler.sizing.pricing import Capacity, is_bundled
 
 _SINGLE_WAVE_FACTOR = 1.3
 """A wave of equal tasks waits for the slowest, whereas smaller tasks follow in waves of decreasing size."""
@@ -51,22 +51,23 @@ class ScanPricer:
 
     def price_layout(self, task_count: int, is_grouped: bool = False) -> ScanLayout:
         cost = self.scan.price_step(task_count, is_grouped, is_scan=True).cost
+        exchange = replace(self.exchange, bundled_share=is_bundled(task_count, self.scan.config) and not is_grouped)
         if self.scan.config.changes_per_second:
             # The consumers wait for the scans of all their inputs, which end together if their tasks are equal.
-            own_bytes, file_cost = max(self.exchange.total_bytes, 1), task_count * self.scan.config.task_cost_open_count
-            share = max(own_bytes / (own_bytes + self.exchange.other_input_bytes), _MIN_DURATION_SHARE)
+            own_bytes, file_cost = max(exchange.total_bytes, 1), task_count * self.scan.config.task_cost_open_count
+            share = max(own_bytes / (own_bytes + exchange.other_input_bytes), _MIN_DURATION_SHARE)
             cost = file_cost + share * (cost - file_cost)
         if self.reuses_runs:
-            return ScanLayout(cost + self.exchange.choose_run_step(task_count)[0], task_count, is_grouped, True)
+            return ScanLayout(cost + exchange.choose_run_step(task_count)[0], task_count, is_grouped, True)
         slot_count = task_count * (self.scan.capacity.group_slot_count if is_grouped else 1)
         wave_count = grouping.count_subtask_waves(self.scan.total_bytes / slot_count, self.scan.config)
         if slot_count <= self.scan.capacity.slot_count and (wave_count == 1 or not is_grouped):
             cost *= _SINGLE_WAVE_FACTOR
-        read_cost = self.exchange.estimate_read_cost(task_count)
+        read_cost = exchange.estimate_read_cost(task_count)
         if not self.builds_run:
             return ScanLayout(cost + read_cost, task_count, is_grouped, False)
-        run_cost, step = self.exchange.choose_run_step(task_count)
-        awaited_cost = self.exchange.stage_cost + run_cost + self.exchange.estimate_read_cost(1)
+        run_cost, step = exchange.choose_run_step(task_count)
+        awaited_cost = exchange.stage_cost + run_cost + self.exchange.estimate_read_cost(1)
         # Beside the consumers, the merge delays them only by the opens and the share of the slots that it takes.
         slot_count = step.task_count * (self.scan.capacity.group_slot_count if step.is_grouped else 1)
         slot_share = min(slot_count / self.scan.capacity.slot_count, 1)
