@@ -5,9 +5,11 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from partita.driver.removal_orders import select_discarded_files
 from partita.model.errors import JobNotFoundError, StorageUnavailableError
 from partita.model.job import Cancellation, JobHistory, Resumption
 from partita.scheduler.events import JobChanged
+from partita.storage.cleanup import list_discarded_paths, remove_discarded_files
 from partita.storage.committer import commit_resumption
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.interface import Storage
@@ -57,6 +59,17 @@ class Clients:
         now = self._world.kernel.now + clock_offset
         self._checker.has_exact_clocks &= clock_offset <= 0
         return self._start_client(lambda storage: collect_garbage(storage, now, retention_seconds))
+
+    def remove_discarded_files(self) -> None:
+        """Like a worker with a RemovalOrder, which runs beside the directory's own remover."""
+
+        def remove(storage: Storage) -> None:
+            with suppress(OSError):
+                for path in select_discarded_files(storage, list_discarded_paths(storage)):
+                    _, token, name = path.split("/")
+                    remove_discarded_files(storage, token, [name], bool)
+
+        self._start_client(remove)
 
     def remove_output(self, job_id: str) -> None:
         def remove(storage: Storage) -> None:

@@ -178,6 +178,7 @@ class FaultInjector:
 
     def collect_garbage(self) -> None:
         self._cluster.clients.collect_garbage(self._random.choice([0, 1e6]), self._random.choice([0, -1e5, 1e5]))
+        self._cluster.clients.remove_discarded_files()
 
     def make_output_unreadable(self) -> None:
         output_path = self._world.jobs[self._choose_job_id()].spec.output_path

@@ -4,11 +4,12 @@ import copy
 import errno
 import posixpath
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
 from partita.storage.interface import FileInfo, Item, Result
+from partita.storage.layout import EXCHANGE_SUFFIX
 from tests.simulation.client_cache import ClientCache
 from tests.simulation.file_system import Directory, Entry, FileSystem, build_error
 from tests.simulation.kernel import Kernel, Process
@@ -123,6 +124,16 @@ class FaultyStorage:
         self._kernel.random.shuffle(names)
         return names
 
+    def find_links(self, path: str, inodes: Container[int]) -> list[str]:
+        paths = []
+        for name, node in list(self._call("list", self._file_system.get_directory, path).entries.items()):
+            if isinstance(node, Directory):
+                with suppress(FileNotFoundError):
+                    paths += self.find_links(f"{path}/{name}", inodes)
+            elif self._service.inodes.get(node) in inodes:
+                paths.append(f"{path}/{name}")
+        return paths
+
     def create_directory(self, path: str, umask: int = 0) -> None:
         self._call("mkdir", self._file_system.create_directory, path)
 
@@ -159,6 +170,17 @@ class FaultyStorage:
 
     def remove_file(self, path: str) -> None:
         self._call("unlink", self._file_system.remove_file, path)
+
+    def discard_file(self, path: str) -> None:
+        """The truncation is durable at once, so a power loss can restore the name of an empty file."""
+
+        def unlink_and_truncate(entry: Entry) -> None:
+            node = self._file_system.get_node(entry)
+            self._file_system.remove_file(entry)
+            if path.endswith(EXCHANGE_SUFFIX) and node.link_count == 0:
+                node.data = b""
+
+        self._call("unlink", unlink_and_truncate, path)
 
     def remove_directory(self, path: str) -> None:
         self._call("rmdir", self._file_system.remove_directory, path)

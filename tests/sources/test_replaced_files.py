@@ -160,6 +160,15 @@ def test_job_does_not_wait_for_the_cleanup_of_another_output(cluster, monkeypatc
     assert min(Path("other").glob("part-*")).stat().st_nlink > 1
 
 
+def test_job_waits_only_for_the_links_of_its_input(cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("partita.storage.cleanup.remove_tree", lambda *_: 0)
+        cluster.run_job(submit_query(cluster, "SELECT 1 AS id"))
+        cluster.run_job(submit_query(cluster, "SELECT 2 AS id", "other"))
+    assert read_result(cluster, submit_query(cluster, "FROM 'output/*.parquet'", "copy")) == [1]
+    assert [min(Path(name).glob("part-*")).stat().st_nlink for name in ("output", "other")] == [1, 2]
+
+
 def test_driver_does_not_read_link_counts_on_another_mount(cluster, monkeypatch, tmp_path):
     with monkeypatch.context() as patch:
         patch.setattr("partita.storage.cleanup.remove_tree", lambda *_: 0)

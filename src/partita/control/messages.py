@@ -140,13 +140,20 @@ class ClearCacheOrder(Record, frozen=True, tag=True):
     pass
 
 
+class RemovalOrder(Record, frozen=True, tag=True):
+    """Remove these files from the directories in the trash, spread over duration_seconds. There is no answer."""
+
+    names_by_token: dict[str, list[str]]
+    duration_seconds: float
+
+
 class MoveOrder(Record, frozen=True, tag=True):
     """Leases the worker to another scheduler. No StartOrder follows, but the sender gets its attempts' reports."""
 
     scheduler_index: int
 
 
-Order = StartOrder | RecallOrder | StopOrder | PrefixOrder | PrefetchOrder | ClearCacheOrder | MoveOrder
+Order = StartOrder | RecallOrder | StopOrder | PrefixOrder | PrefetchOrder | ClearCacheOrder | RemovalOrder | MoveOrder
 DriverMessage = HeartbeatReply | Order
 
 

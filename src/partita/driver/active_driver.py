@@ -37,6 +37,7 @@ from partita.driver.call_queue import CallQueue
 from partita.driver.computations import ComputationQueue
 from partita.driver.effects import run_storage_command
 from partita.driver.job_crashes import count_crashes, find_job_id, mark_recovery, record_exception
+from partita.driver.removal_orders import build_removal_orders
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.subprocesses import SubprocessPool
 from partita.model.assignment import Attempt, AttemptFailure
@@ -133,6 +134,8 @@ class ActiveDriver:
         self._thread_starter = ThreadPoolExecutor(1)
         self._computations = {is_long: ComputationQueue(self._queue_event) for is_long in (False, True)}
         self._subprocesses = SubprocessPool(storage, max_subprocess_count)
+        self._removal_subprocess = SubprocessPool(storage)
+        """One process runs all removals, because the limits of storage.space_release apply to each process."""
         self._messages = CallQueue()
         self._storage_results = CallQueue()
         self._waiting_worker_ids: set[str] = set()
@@ -157,7 +160,7 @@ class ActiveDriver:
         """Runs until cancelled, or raises the first unexpected error of the scheduler."""
 
         async def wait_for_error() -> None:
-            with contextlib.closing(self._subprocesses):
+            with contextlib.closing(self._subprocesses), contextlib.closing(self._removal_subprocess):
                 await self._outcome
 
         try:
@@ -167,6 +170,7 @@ class ActiveDriver:
                 self._fire_timer(),
                 self._send_keepalives(),
                 self._subprocesses.kill_paused_processes(),
+                self._removal_subprocess.kill_paused_processes(),
                 self.write_probe.watch_writes(self._check_storage_suspect),
             )
         except Exception as error:
@@ -179,12 +183,16 @@ class ActiveDriver:
         with contextlib.closing(self.activity):
             await run_in_thread(self.activity.run)
 
-    def call_long_function(self, function: Callable[[PosixStorage], None]) -> None:
+    def call_removal_function(self, function: Callable[[PosixStorage], Result]) -> Result:
         """Blocks, so a thread must call it."""
         if self._is_cluster_large():
-            self._subprocesses.call_function(function)
-        else:
-            function(self.storage)
+            result: Result = self._removal_subprocess.call_function(function)
+            return result
+        return function(self.storage)
+
+    def send_removal_orders(self, paths: Sequence[str]) -> None:
+        for worker_id, order in build_removal_orders(paths, self._worker_channels).items():
+            self._send_order(worker_id, order)
 
     def notify_job(self, job_id: str) -> None:
         self._queue_event(JobChanged(job_id))
@@ -361,7 +369,9 @@ class ActiveDriver:
         """If no failure of the job could end the command's exceptions, it is repeated, and only its job stalls."""
         try:
             if uses_subprocess:
-                return self._subprocesses.run_command(command)
+                is_isolated = command.job_id in self._isolated_job_ids
+                is_removal = isinstance(command, DeleteFiles | FinalizeJob) and not is_isolated
+                return (self._removal_subprocess if is_removal else self._subprocesses).run_command(command)
             return run_storage_command(self.storage, command, time.time() - self.get_time())
         except Exception as error:
             if not isinstance(command, ReadHistory | PublishOutput | FailJob | FinalizeJob):

@@ -5,11 +5,12 @@ Scheduler 0 runs in the driver's process, and is the only one unless a large clu
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import os
 import time
-from collections.abc import Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass
 from itertools import chain
 from typing import Any
@@ -20,12 +21,13 @@ from partita.control.process import retry_storage_call, run_in_thread, run_until
 from partita.control.threads import Result
 from partita.driver.active_driver import ActiveDriver
 from partita.driver.remote_scheduler import RemoteScheduler
+from partita.driver.removal_orders import ROUND_SECONDS, select_discarded_files
 from partita.driver.scheduler_process import SchedulerSettings
 from partita.model.errors import PartitaError, StorageUnavailableError
 from partita.model.status import AttemptStatus, JobState, JobStatus, WorkerStatus
 from partita.scheduler import leases
 from partita.scheduler.config import MAX_SCHEDULER_COUNT, SchedulerConfig
-from partita.storage.cleanup import empty_trash
+from partita.storage.cleanup import empty_trash, list_discarded_paths
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
 from partita.storage.lost_job_directories import fail_jobs_without_directory
@@ -81,7 +83,9 @@ class Coordinator:
             self.driver.run(),
             self.driver.publish_activity(),
             self._discover_jobs(),
-            self._poll_trash(),
+            self._poll_trash(functools.partial(empty_trash, skips_claimed=True)),
+            self._poll_trash(_remove_queued_outputs),  # It writes guards, which blocks on full storage.
+            self._distribute_removals(),
             self._fail_undiscoverable_jobs(),
         )
 
@@ -261,11 +265,23 @@ class Coordinator:
                 await run_in_thread(write_reserved_decisions, self.storage)
             await asyncio.sleep(_DISCOVERY_SECONDS)
 
-    async def _poll_trash(self) -> None:
+    async def _poll_trash(self, remove: Callable[[Storage], object]) -> None:
         while True:
             await asyncio.sleep(_TRASH_POLL_SECONDS)
             with contextlib.suppress(StorageUnavailableError):
-                await run_in_thread(self.driver.call_long_function, _empty_trash)
+                await run_in_thread(self.driver.call_removal_function, remove)
+
+    async def _distribute_removals(self) -> None:
+        """The workers get the files of each directory that has stayed in the trash for a whole round."""
+        directory_paths: list[str] = []
+        while True:
+            await asyncio.sleep(ROUND_SECONDS)
+            with contextlib.suppress(OSError, StorageUnavailableError):
+                previous_paths = set(directory_paths)
+                directory_paths = await run_in_thread(list_discarded_paths, self.storage)
+                if old_paths := [path for path in directory_paths if path in previous_paths]:
+                    select = functools.partial(select_discarded_files, directory_paths=old_paths)
+                    self.driver.send_removal_orders(await run_in_thread(self.driver.call_removal_function, select))
 
     async def _fail_undiscoverable_jobs(self) -> None:
         """Runs once, after the clients that wait for such a job have had time to name it to this driver."""
@@ -296,6 +312,5 @@ def _try_write_index(store: JobStore, index: int) -> None:
         store.storage.create_inline_record(f"{store.job_directory}/{_INDEX_FILE_NAME}", b"%d" % index)
 
 
-def _empty_trash(storage: Storage) -> None:
+def _remove_queued_outputs(storage: Storage) -> None:
     remove_queued_outputs(storage, time.time())
-    empty_trash(storage)

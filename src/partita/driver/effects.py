@@ -25,7 +25,12 @@ from partita.model.status import JobStatus
 from partita.scheduler import commands, events
 from partita.scheduler.graph.layout import FALLBACK_RECORD_NAME, decode_layout, encode_decision
 from partita.sources.defects import check_bad_file_unchanged, is_defect_current
-from partita.storage.cleanup import clean_up_job, empty_trash, list_discarded_paths, remove_intermediate_files
+from partita.storage.cleanup import (
+    clean_up_job,
+    list_discarded_paths,
+    remove_discarded_links,
+    remove_intermediate_files,
+)
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.commit_tickets import TicketRemovalError, check_ticket, revoke_tickets
 from partita.storage.committer import fail_job, link_output_files, publish_output, stage_output, write_table_checkpoint
@@ -42,6 +47,8 @@ from partita.storage.staged_files import LostOutputFilesError
 from partita.storage.state.file_catalog import save_catalog
 from partita.storage.state.removal import purge_runs
 from partita.storage.state.selection import commit_selection
+
+_MAX_INPUT_CLEANUP_SECONDS = 10.0
 
 
 def run_storage_command(
@@ -157,9 +164,7 @@ def _finish_input_cleanup(storage: Storage, listings: Iterable[Iterable[InputFil
     with suppress(OSError, StorageUnavailableError):  # Only reuse by the next job depends on it.
         if list_discarded_paths(storage) and (paths := list(linkable_paths)):
             paths = select_paths_on_mount(paths, storage.resolve_path(""))
-            infos = storage.run_parallel(storage.get_info, paths, is_latency_bound=True)
-            if any(info.link_count > 1 for info in infos):
-                empty_trash(storage)
+            remove_discarded_links(storage, paths, _MAX_INPUT_CLEANUP_SECONDS)
 
 
 def _load_saved_work(store: JobStore, plan: Plan) -> SavedWork:

@@ -3,7 +3,7 @@
 import errno
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import NamedTuple, Protocol, Self, TypeVar
 
@@ -114,6 +114,9 @@ class Storage(FileTree, Protocol):
     def read_record(self, path: str) -> bytes:
         """Read a regular file or an inline record."""
 
+    def find_links(self, path: str, inodes: Container[int]) -> list[str]:
+        """Return the paths below a directory that have one of these inodes. It costs one listing of each directory."""
+
     def create_directory(self, path: str, umask: int = 0) -> None:
         """Create one directory if it is absent, without the mode bits in umask. Its parent must exist."""
 
@@ -137,6 +140,12 @@ class Storage(FileTree, Protocol):
 
     def update_modification_time(self, path: str, timestamp: float | None = None) -> None:
         """Set it to timestamp, or to the file service's current time."""
+
+    def discard_file(self, path: str) -> None:
+        """Like remove_file, for intermediate data: a process runs few such calls at a time on a network mount.
+
+        An exchange file that loses its last link may be truncated, also while a reader has it open.
+        """
 
     def remove_directory(self, path: str) -> None:
         """Remove an empty directory."""

@@ -82,6 +82,7 @@ TOMBSTONE_NAME = "partita-seal"
 """Not hidden: a reader that lists a replaced directory after its cleanup must get an error, not an empty table."""
 
 # In a job directory.
+EXCHANGE_SUFFIX = ".exchange"
 TASK_SUFFIX = ".task"
 ADAPTIVE_SUFFIX = ".adaptive"
 MARKER_SUFFIX = ".marker"

@@ -7,21 +7,24 @@ import os
 import secrets
 import stat
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import cached_property, partial
 from typing import Self
 
 from partita.files.parallel import run_parallel
 from partita.files.posix.directories import hold_listing
-from partita.files.posix.file_systems import is_fuse_directory, is_on_network_mount
+from partita.files.posix.file_systems import is_fuse_directory, is_moosefs_device, is_on_network_mount
 from partita.files.posix.real_paths import resolve_real_path
 from partita.files.posix.revalidation import confirm_absence, is_absent_on_fuse, revalidate_path
 from partita.model.paths import join_path
 from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.file_modes import StorageWriters
 from partita.storage.interface import NO_SYMLINK_ERRNOS, FileInfo, Item, Result
+from partita.storage.layout import EXCHANGE_SUFFIX
+from partita.storage.space_release import MIN_TRUNCATED_BYTES, admit_removal, truncate_if_unlinked, try_reserve_open
+from partita.storage.write_slots import hold_write_slot
 
 _VERIFY_SIZE_BYTES = 8 << 20
 _READ_SIZE_BYTES = 256 << 10
@@ -105,9 +108,10 @@ class PosixStorage:
                 self._root._writers.replace_secret_acl(descriptor)
             self._share_entry(path, descriptor, stat.S_IRGRP | stat.S_IWGRP)
             remaining_data = memoryview(data)
-            while remaining_data:
-                remaining_data = remaining_data[os.write(descriptor, remaining_data) :]
-            os.fsync(descriptor)
+            with hold_write_slot(self._root.directory, descriptor, is_appending=False) if data else nullcontext():
+                while remaining_data:
+                    remaining_data = remaining_data[os.write(descriptor, remaining_data) :]
+                os.fsync(descriptor)
             # fsync can succeed for an unreadable file, which must not become a record (journal/read-back.md).
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
             for start in range(0, len(data), _VERIFY_SIZE_BYTES):
@@ -158,6 +162,16 @@ class PosixStorage:
         with self._open(path, os.O_RDONLY | os.O_DIRECTORY) as descriptor:
             return os.listdir(descriptor)
 
+    def find_links(self, path: str, inodes: Container[int]) -> list[str]:
+        with self._open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW) as descriptor:
+            entries = list(os.scandir(descriptor))
+            subdirectories = [entry.name for entry in entries if entry.is_dir(follow_symlinks=False)]
+        paths = [f"{path}/{entry.name}" for entry in entries if entry.inode() in inodes]
+        for name in subdirectories:
+            with suppress(FileNotFoundError):
+                paths += self.find_links(f"{path}/{name}", inodes)
+        return paths
+
     def create_directory(self, path: str, umask: int = 0) -> None:
         mode = 0o777 & ~umask
         if umask & stat.S_IWGRP and (self._root.shared_group_id is not None or self._root._writers.named_entries):
@@ -202,6 +216,14 @@ class PosixStorage:
     def remove_file(self, path: str) -> None:
         self._call(os.unlink, path)
 
+    def discard_file(self, path: str) -> None:
+        with admit_removal() if self.may_cache_entries() else nullcontext(), ExitStack() as stack:
+            with suppress(PermissionError):  # Only the directory's mode must permit the removal.
+                if self._should_truncate(path):
+                    flags = os.O_WRONLY | os.O_NOFOLLOW | os.O_NONBLOCK
+                    stack.callback(truncate_if_unlinked, stack.enter_context(self._open(path, flags)))
+            self.remove_file(path)
+
     def remove_directory(self, path: str) -> None:
         self._call(os.rmdir, path)
 
@@ -224,6 +246,14 @@ class PosixStorage:
             return [future.result() for future in futures]
         get_path = (lambda _: f"{self._root.directory}/") if is_latency_bound else None
         return run_parallel(function, items, get_path, min_items_per_thread=min_items_per_thread)
+
+    def _should_truncate(self, path: str) -> bool:
+        """Only the readers of exchange files are known to verify the size. These attributes may be cached."""
+        if not path.endswith(EXCHANGE_SUFFIX) or not is_fuse_directory(self._root.directory):
+            return False
+        info = self.get_info(path)
+        is_candidate = info.link_count == 1 and info.size_bytes >= MIN_TRUNCATED_BYTES and not info.is_directory
+        return is_candidate and is_moosefs_device(info.device) and try_reserve_open()
 
     def _share_entry(self, path: str, descriptor: int, group_mode_bits: int) -> None:
         writers = self._root._writers

@@ -86,7 +86,7 @@ class StateStore:
         if removed != entry:
             with suppress(FileNotFoundError):
                 self.storage.rename(entry.get_path(), removed.get_path())
-        return remove_tree(self.storage, removed.get_path())
+        return remove_tree(self.storage, removed.get_path(), is_intermediate=True)
 
     def remove_unless_used(self, entry: StateEntry, ignored_job_id: str) -> int:
         """Like remove_entry, but keep an entry that another unfinished job has marked."""
