@@ -34,6 +34,7 @@ def main() -> int:
     parser.add_argument("--recursion", action="store_true", help="every job is a recursion")
     parser.add_argument("--backlog", action="store_true", help="drivers fall behind their messages")
     parser.add_argument("--leases", action="store_true", help="each driver has three schedulers")
+    parser.add_argument("--synced-changes", action="store_true", help="place tasks as for a durable MooseFS master")
     parser.add_argument("--slow-writes", action="store_true", help="attempts wait in fsync for seconds")
     parser.add_argument("--earlier-release", action="store_true", help="simulate jobs without a request digest")
     parser.add_argument("--replay", type=int, metavar="SEED")
@@ -51,6 +52,7 @@ def main() -> int:
         has_backlog=arguments.backlog,
         has_leases=arguments.leases,
         has_slow_writes=arguments.slow_writes,
+        has_synced_changes=arguments.synced_changes,
     )
     if arguments.replay is not None:
         result = run_configured_seed(arguments.replay, is_verbose=True)

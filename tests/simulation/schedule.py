@@ -62,6 +62,7 @@ def run_schedule(
     has_backlog: bool = False,
     has_leases: bool = False,
     has_slow_writes: bool = False,
+    has_synced_changes: bool = False,
 ) -> ScheduleResult:
     with create_world(seed, is_verbose) as world, use_leases() if has_leases else nullcontext():
         violation, world.has_request_digests = None, has_digests
@@ -71,6 +72,9 @@ def run_schedule(
             world.config = replace(world.config, slots_per_batched_task=1)
         if has_prefixes:
             world.has_prefixes, world.config = True, replace(world.config, min_prefix_task_seconds=0.0)
+        if has_synced_changes:
+            fields = {"changes_per_second": 750, "key_bytes_per_second": 1, "max_unmerged_run_file_count": 1}
+            world.config = replace(world.config, is_storage_remote=True, **fields)
         if has_groups:
             world.has_groups = True
             world.config = replace(world.config, is_storage_remote=True, min_group_slot_count=2, min_merge_open_count=4)
