@@ -32,6 +32,8 @@ from partita.storage.submission import submit_job
 from tests.support.cluster import Cluster, Node
 
 _POLL_SECONDS = 0.1
+_MEMORY_POLL_SECONDS = 1.0
+"""Finding the subprocesses reads all of /proc."""
 _DRIVER_ARGUMENTS = ("--state-limit", "100TB")
 _TRIM_SECONDS = 5.0
 """The driver removes superseded runs after the job has ended."""
@@ -148,6 +150,7 @@ def _run_jobs(cluster: Cluster, scenario: Scenario, unsubmitted_jobs: list[tuple
     while unsubmitted_jobs:
         submit_job(cluster.storage, *unsubmitted_jobs.pop())
     seen = Observations()
+    sampled_at = 0.0
     started_at = printed_at = requested_at = time.time()
     deadline = started_at + scenario.job_count * scenario.job_timeout_seconds
     while len(seen.cleaned_up_at) < scenario.job_count and time.time() < deadline:
@@ -165,7 +168,8 @@ def _run_jobs(cluster: Cluster, scenario: Scenario, unsubmitted_jobs: list[tuple
         cluster.client.close()
         status, now = cluster.get_status(), time.time()
         seen.max_status_seconds = max(seen.max_status_seconds, now - requested_at)
-        seen.max_memory_bytes = max(seen.max_memory_bytes, *map(_read_peak_memory, drivers))
+        if now - sampled_at > _MEMORY_POLL_SECONDS:
+            sampled_at, seen.max_memory_bytes = now, max(seen.max_memory_bytes, *map(_read_peak_memory, drivers))
         seen.jobs = status.jobs if status else seen.jobs
         if seen.fault_at and seen.jobs and all(job.state in FINAL_JOB_STATES for job in seen.jobs):
             seen.jobs = [*seen.jobs, *_read_stored_statuses(cluster, job_ids - {job.job_id for job in seen.jobs})]

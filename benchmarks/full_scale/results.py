@@ -72,15 +72,14 @@ class ResultModel:
             snapshots = tuple(self._build_snapshot(task.source_index, file.path) for file in task.files)
             return TaskResult(TaskMetrics(files_opened=len(snapshots)), snapshots=SnapshotBlock.pack(snapshots))
         if isinstance(task, MergeTask):
-            row_count = self._count_live_rows(task.exchange_files, task.key_range)
+            row_count, metrics = self._read_files(task.exchange_files, task.key_range)
             file = self._build_exchange_file(task.exchange_index, attempt_id, row_count, task.key_range)
-            metrics = replace(_measure_reads(task.exchange_files, task.key_range), shuffle_write_bytes=file.size_bytes)
+            metrics = replace(metrics, shuffle_write_bytes=file.size_bytes)
             return TaskResult(metrics, output_row_count=row_count, exchange_file=file)
         if isinstance(task, CopyTask):  # One local file stands for all, which spares each merge their row counts.
-            metrics, key_range = _measure_reads(task.exchange_files, task.key_range), task.key_range
+            row_count, metrics = self._read_files(task.exchange_files, key_range := task.key_range)
             start = max(key_range.start, min(file.key_range.start for file in task.exchange_files))
             end = min(key_range.end, max(file.key_range.end for file in task.exchange_files))
-            row_count = self._count_live_rows(task.exchange_files, key_range)
             file = ExchangeFile(attempt_id, metrics.shuffle_read_bytes, "", row_count, KeyRange(start, end))
             return TaskResult(metrics, group_files=(file,))
         if isinstance(task, GroupCommit):
@@ -111,6 +110,12 @@ class ResultModel:
         count = sum(s.row_group_end - s.row_group_start for splits in task.file_splits.values() for s in splits)
         share = count / (scenario.file_count * scenario.row_groups_per_file)
         return share * scenario.worker_count * scenario.slot_count * scenario.fetch_stage_seconds / scenario.time_scale
+
+    def _read_files(self, files: tuple[ExchangeFile, ...], key_range: KeyRange) -> tuple[int, TaskMetrics]:
+        """Also returns the live rows. Counting them takes most of a merge's CPU time, so it is not repeated."""
+        row_count = count_rows(files, key_range)
+        has_masks = any([file.position_map for file in files])
+        return self._count_live_rows(files, key_range) if has_masks else row_count, _measure_reads(files, row_count)
 
     def _count_live_rows(self, files: tuple[ExchangeFile, ...], key_range: KeyRange) -> int:
         for file in files:
@@ -169,7 +174,8 @@ class ResultModel:
             for item in stage.inputs
         }
         row_count = self._count_output_rows(task, list(input_counts.values()))
-        metrics = _measure_reads([file for files in task.exchange_files.values() for file in files], task.key_range)
+        read_files = [file for files in task.exchange_files.values() for file in files]
+        metrics = _measure_reads(read_files, count_rows(read_files, task.key_range))
         first_key = (
             self._get_position_range(item.exchange_index).start
             if isinstance(item := stage.inputs[0], FetchInput)
@@ -223,19 +229,19 @@ def _count_scanned_rows(task: QueryTask) -> dict[int, int]:
     return {s.first_routing_key: sum(s.file.row_group_row_counts[s.row_group_start : s.row_group_end]) for s in splits}
 
 
-def _measure_reads(files: Sequence[ExchangeFile], key_range: KeyRange) -> TaskMetrics:
-    row_bytes = sum(file.size_bytes for file in files) / max(sum(file.row_count for file in files), 1)
-    return TaskMetrics(shuffle_read_bytes=int(count_rows(files, key_range) * row_bytes), files_opened=len(files))
+def _measure_reads(files: Sequence[ExchangeFile], row_count: int) -> TaskMetrics:
+    row_bytes = sum([file.size_bytes for file in files]) / max(sum([file.row_count for file in files]), 1)
+    return TaskMetrics(shuffle_read_bytes=int(row_count * row_bytes), files_opened=len(files))
 
 
 def count_rows(files: Sequence[ExchangeFile], key_range: KeyRange) -> int:
     """Adjacent key ranges get exactly the rows of their union."""
-    row_count = 0
+    row_count, first_key, end_key = 0, key_range.start, key_range.end
     for file in files:
-        start, width = file.key_range.start, file.key_range.end - file.key_range.start
-        if -width < start - key_range.start and start < key_range.end:
-            row_count += min(key_range.end - start, width) * file.row_count // width
-            row_count -= max(key_range.start - start, 0) * file.row_count // width
+        start, end, count = file.key_range.start, file.key_range.end, file.row_count
+        if first_key < end and start < end_key:
+            row_count += (end_key - start) * count // (end - start) if end_key < end else count
+            row_count -= (first_key - start) * count // (end - start) if first_key > start else 0
     return row_count
 
 

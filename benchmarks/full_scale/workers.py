@@ -56,7 +56,8 @@ class _RunningAttempt:
     """These two are parts of seconds."""
     change_count: int = 0
     has_released_slot: bool = False
-    commit_prefix: Callable[[], None] | None = None
+    uncut_work: tuple[str, str, Assignment] | None = None
+    """The first arguments of _cut_attempt. A callback would form a cycle, which gc.disable() turns into a leak."""
 
 
 class _Process(NamedTuple):
@@ -116,8 +117,8 @@ class SyntheticPool(ExecutorPool):
         self._calls.add_call(partial(self._build_result, storage_directory, worker_id, assignment))
 
     def request_prefix(self, attempt_id: str) -> None:
-        if (running := self._running.get(attempt_id)) and running.commit_prefix:
-            running.commit_prefix()
+        if (running := self._running.get(attempt_id)) and running.uncut_work:
+            self._cut_attempt(*running.uncut_work, running)
 
     def abort_attempt(self, attempt_id: str, reason: str) -> None:
         if running := self._running.pop(attempt_id, None):
@@ -152,14 +153,14 @@ class SyntheticPool(ExecutorPool):
             fsync_seconds, running.commit_seconds = self._server.draw_fsync_seconds(assignment, result)
             running.wait_seconds = time.time() - running.started_at + fsync_seconds
             running.seconds += running.wait_seconds + running.commit_seconds
-        running.commit_prefix = partial(self._cut_attempt, storage_directory, worker_id, assignment, running)
+        running.uncut_work = storage_directory, worker_id, assignment
         self._schedule_commit(storage_directory, worker_id, assignment, result)
 
     def _cut_attempt(
         self, storage_directory: str, worker_id: str, assignment: Assignment, running: _RunningAttempt
     ) -> None:
         """Ends a scan or a fetch after its current query."""
-        task, running.commit_prefix = assignment.task, None
+        task, running.uncut_work = assignment.task, None
         if not isinstance(task, QueryTask) or task.prefix_policy == "never" or len(task.file_splits) != 1:
             return
         (splits,) = task.file_splits.values()
