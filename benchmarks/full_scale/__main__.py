@@ -77,6 +77,7 @@ def _list_time_figures(scenario: Scenario, measurement: Measurement) -> Figures:
     figures = {
         "Busy, %": (100 * busy_share, None),
         "Idle, %": (100 - 100 * busy_share, 100 - 100 * scenario.min_busy_share),
+        "Idle in late workers, %": (100 * attempt_log.compute_delay_share(attempts, busy_share), None),
         "Attempts that did not win": (sum(not attempt.has_won for attempt in attempts), None),
         "Longest commit, s": (max(job.finished_at - last_task_times[job.job_id] for job in jobs), None),
     }

@@ -29,6 +29,8 @@ class LoggedAttempt(NamedTuple):
     """These two count exchange files."""
     change_count: int = 0
     """Of metadata, by MetadataServer."""
+    delay_seconds: float = 0.0
+    """How much longer than seconds it held its slots, because its worker process was short of CPU time."""
 
     @property
     def finished_at(self) -> float:
@@ -57,6 +59,12 @@ def compute_busy_share(attempts: list[LoggedAttempt], slot_count: int, committed
     losses = (item for item in attempts if item.set_name == LOST_WORKER)
     slot_seconds -= sum(item.slot_count * max(committed_at - item.started_at, 0) for item in losses)
     return sum(item.seconds * item.slot_count for item in attempts if item.has_won) / slot_seconds
+
+
+def compute_delay_share(attempts: list[LoggedAttempt], busy_share: float) -> float:
+    """The part of the idle time that the synthetic workers cause themselves, as a share of the slots' seconds."""
+    busy_seconds = sum(item.seconds * item.slot_count for item in attempts if item.has_won)
+    return busy_share * sum(item.delay_seconds * item.slot_count for item in attempts) / busy_seconds
 
 
 def count_busy_slots(attempts: list[LoggedAttempt], times: np.ndarray) -> np.ndarray:

@@ -114,7 +114,7 @@ class ResultModel:
     def _read_files(self, files: tuple[ExchangeFile, ...], key_range: KeyRange) -> tuple[int, TaskMetrics]:
         """Also returns the live rows. Counting them takes most of a merge's CPU time, so it is not repeated."""
         row_count = count_rows(files, key_range)
-        has_masks = any([file.position_map for file in files])
+        has_masks = any(file.position_map for file in files)
         return self._count_live_rows(files, key_range) if has_masks else row_count, _measure_reads(files, row_count)
 
     def _count_live_rows(self, files: tuple[ExchangeFile, ...], key_range: KeyRange) -> int:

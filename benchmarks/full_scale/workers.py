@@ -235,7 +235,8 @@ class SyntheticGroupPool(GroupPool, SyntheticPool):
 def _describe_attempt(running: _RunningAttempt, *outcome: int) -> LoggedAttempt:
     attempt, set_name = running.attempt, parse_set_name(running.attempt.task_id)
     fields = attempt.job_id, set_name, running.started_at, running.seconds, attempt.slot_count, *outcome
-    return LoggedAttempt(*fields, change_count=running.change_count)
+    delay_seconds = max(time.time() - running.started_at - running.seconds, 0)
+    return LoggedAttempt(*fields, change_count=running.change_count, delay_seconds=delay_seconds)
 
 
 def _get_record_path(directory: str, attempt: Attempt) -> str:

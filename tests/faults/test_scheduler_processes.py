@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from collections import Counter
 from pathlib import Path
 from unittest import mock
@@ -168,6 +169,18 @@ def test_job_of_a_further_scheduler_has_a_status_and_can_be_cancelled(cluster: C
     JobClient(cluster.storage, store.read_spec()).cancel()
     wait_until(lambda: cluster.get_job_status(store).state in ("cancelled", "committed"), "the scheduler ends the job")
     assert job.output_directory.exists() != isinstance(store.read_history().decisions[-1], Cancellation)
+
+
+def test_cluster_status_keeps_a_job_between_the_reports_of_its_status(cluster: Cluster, job: FaultJob) -> None:
+    start_cluster(cluster, crash_point="task_before_link:stop:1")
+    store = cluster.submit_script(job.script, SETTINGS)
+    wait_until(lambda: cluster.get_status().jobs, "the driver lists the job")
+    deadline = time.monotonic() + 1.5
+    while time.monotonic() < deadline:
+        assert [status.job_id for status in cluster.get_status().jobs] == [store.job_id]
+        time.sleep(0.05)
+    JobClient(cluster.storage, store.read_spec()).cancel()
+    wait_until(lambda: cluster.get_status().jobs[0].finished_at, "the driver lists the job's end")
 
 
 def test_driver_runs_the_job_itself_if_no_process_starts(cluster: Cluster, job: FaultJob) -> None:

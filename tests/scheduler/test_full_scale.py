@@ -29,6 +29,12 @@ def test_only_winning_attempts_count_as_busy():
     assert attempt_log.compute_busy_share(attempts, slot_count=2, committed_at=110) == 0.3
 
 
+def test_delay_of_a_worker_process_is_idle_time():
+    attempts = [LoggedAttempt("job", "stage0", 100, 5, 1, has_won=True, delay_seconds=2)]
+    busy_share = attempt_log.compute_busy_share(attempts, slot_count=2, committed_at=110)
+    assert (busy_share, attempt_log.compute_delay_share(attempts, busy_share)) == (0.25, 0.1)
+
+
 def test_slots_are_full_after_the_last_gap():
     start_times = (0, 12, 22, 35, 45, 55)
     attempts = [LoggedAttempt("job", "stage0", at, 10, 1, has_won=True, writes_output=True) for at in start_times]

@@ -65,7 +65,8 @@ class Channel:
             header = bytes(buffer[:HEADER_SIZE])
             end = HEADER_SIZE + (parse_payload_size(header) if len(header) == HEADER_SIZE else 0)
             if len(buffer) >= end:
-                messages.append(self.codec.decode_frame(header, bytes(buffer[HEADER_SIZE:end]), decoder))
+                payload = bytes(memoryview(buffer)[HEADER_SIZE:end])  # A slice of buffer would be a second copy.
+                messages.append(self.codec.decode_frame(header, payload, decoder))
                 del buffer[:end]
             elif messages:
                 break

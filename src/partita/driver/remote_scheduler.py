@@ -18,6 +18,8 @@ from partita.driver.subprocesses import is_process_paused
 from partita.scheduler.leases import SyncRequest
 
 _SYNC_SECONDS = 0.5
+_JOB_STATUS_SECONDS = 1.0
+"""Building and decoding the statuses of jobs takes most of a report's time, and the leases do not need them."""
 _MAX_REPORT_AGE_SECONDS = 3.0
 _PAUSE_POLL_SECONDS = 1.5
 _MAX_SILENT_POLL_COUNT = 40
@@ -95,11 +97,18 @@ class RemoteScheduler:
 
     async def _exchange_reports(self, process: SchedulerProcess) -> None:
         with contextlib.closing(await process.connect()) as channel:
+            statuses_expire_at = 0.0
             while True:
-                request = replace(self._request, changed_job_ids=tuple(self._changed_job_ids))
+                is_recent = time.monotonic() < statuses_expire_at
+                request = replace(
+                    self._request, changed_job_ids=tuple(self._changed_job_ids), omits_job_statuses=is_recent
+                )
                 self._request, self._changed_job_ids = replace(request, moves={}), set()
                 self._has_news.clear()
-                self.report = await channel.send_request(request, SchedulerReport)
+                report = await channel.send_request(request, SchedulerReport)
+                self.report = replace(report, jobs=self.report.jobs) if is_recent else report
+                if not is_recent:
+                    statuses_expire_at = time.monotonic() + _JOB_STATUS_SECONDS
                 self._reported_at, self._failed_start_count = time.monotonic(), 0
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._has_news.wait(), _SYNC_SECONDS)

@@ -139,7 +139,7 @@ class SchedulerServer:
                 self._driver.synchronize(request)
                 return SchedulerReport(
                     scheduler.get_load(),
-                    scheduler.list_job_statuses(),
+                    [] if request.omits_job_statuses else scheduler.list_job_statuses(),
                     scheduler.list_states_without_status(),
                     scheduler.list_worker_statuses(),
                     scheduler.list_lost_workers(),

@@ -49,6 +49,8 @@ class SyncRequest(Record, frozen=True, tag=True):
     moves: dict[str, int] = {}
     """The next scheduler of some of its workers, by worker id."""
     changed_job_ids: tuple[str, ...] = ()
+    omits_job_statuses: bool = False
+    """From the reply, because the driver has recent ones."""
 
 
 class JobProfile(NamedTuple):
