@@ -15,6 +15,8 @@ error on overflow.
 **Cost.** One comparison for each row of a text file whose positions the query needs. The job with 2^32 rows failed after 494 s, where 0.7.0 committed after 415 s.
 **Wrong guess: that the comparison slowed the scan.** With 67 million rows, that job took 6.1, 7.3 and 6.7 s, against 6.5, 6.3 and 7.3 s in 0.7.0, alternately on a shared machine.
 In plain DuckDB the comparison costs about 2 ns for each row that passes the filter. But the diagnosis of the failure read the file up to three more times to find its name,
-which the error already has. It now skips this error.
+which the error already has. It now skips this error, which by itself did not bring the job under 420 s on one core of a loaded machine.
+Most of the scan was a running `max` that numbers the rows of each file, at 37 ns a row. With `last_value(... IGNORE NULLS)`, the 67 million rows take
+4.7, 4.8 and 4.8 s instead of 8.5, 8.3 and 8.2 s, and the job with 2^32 rows fails in under 160 s on two cores.
 
 **Test.** `tests/execution/test_position_limits.py`, with the limits scaled down.

@@ -64,9 +64,9 @@ def count_sampled_files(
 
 
 def _number_rows(rows_sql: str) -> str:
-    """A window with PARTITION BY would hold all rows, whereas these stream."""
+    """A window with PARTITION BY would hold all rows, whereas these stream. A running max takes 3 times as long."""
     is_first_row = f"{FILE_NUMBER} IS DISTINCT FROM lag({FILE_NUMBER}) OVER ()"
     first_row_number = f"CASE WHEN {is_first_row} THEN row_number() OVER () END"
     rows_sql = f"(SELECT *, {first_row_number} AS {ROW_NUMBER} FROM {rows_sql})"
-    row_number = f"row_number() OVER () - max({ROW_NUMBER}) OVER (ROWS UNBOUNDED PRECEDING)"
+    row_number = f"row_number() OVER () - last_value({ROW_NUMBER} IGNORE NULLS) OVER (ROWS UNBOUNDED PRECEDING)"
     return f"(SELECT * REPLACE ({row_number} AS {ROW_NUMBER}) FROM {rows_sql})"
