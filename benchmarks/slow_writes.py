@@ -61,7 +61,7 @@ def count_changes(service: MooseFs) -> Counter[str]:
     return Counter(name for path in paths for name in re.findall(r"\|([A-Z]+)\(", path.read_text(errors="replace")))
 
 
-def fail_nodes(service: MooseFs, cluster: Cluster, scenario: str, delay_seconds: float) -> float:
+def fail_nodes(service: MooseFs, cluster: Cluster, scenario: str, delay_seconds: float, stack: ExitStack) -> float:
     """Returns the time of the fault. The mounts of silent nodes stop too, like those of machines without power."""
 
     def is_last_stage_running() -> bool:
@@ -77,6 +77,7 @@ def fail_nodes(service: MooseFs, cluster: Cluster, scenario: str, delay_seconds:
             node.send_signal(signal_number)
             if scenario == "silent":
                 service.send_signal(f"mount{mount_index}", signal_number)
+                stack.callback(service.send_signal, f"mount{mount_index}", signal.SIGCONT)  # Or its node cannot exit.
     return time.time()
 
 
@@ -115,7 +116,7 @@ def run_job(args: argparse.Namespace, scenario: str, tree: Path) -> tuple[str, o
         changes, started_at = count_changes(service), time.monotonic()
         client = stack.enter_context(subprocess.Popen(service.build_client_command(command), stdout=subprocess.PIPE))
         stack.callback(client.kill)
-        failed_at = fail_nodes(service, cluster, scenario, args.fault_delay) if scenario in SCENARIOS[-2:] else 0
+        failed_at = fail_nodes(service, cluster, scenario, args.fault_delay, stack) if scenario in SCENARIOS[-2:] else 0
         report = json.loads(client.communicate(timeout=600)[0])
         seconds, changes = time.monotonic() - started_at, count_changes(service) - changes
         assert report["state"] == "committed", report
