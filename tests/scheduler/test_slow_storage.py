@@ -107,14 +107,17 @@ def test_task_on_two_hung_mounts_runs_on_a_third_worker(cluster):
     assert (len(hung_starts), cluster.get_status().state) == (2, "committed")
 
 
-def run_writes(cluster: FakeCluster, get_sync_seconds: Callable[[StartAttempt, int], float]) -> Counter[str]:
+def run_writes(
+    cluster: FakeCluster, get_sync_seconds: Callable[[StartAttempt, int], float], row_groups_per_file: int = 4
+) -> Counter[str]:
     """Runs one wave of 100 tasks, which compute for 1 s and then wait in fsync. Returns the attempts of each task.
 
     get_sync_seconds receives an attempt and the number of its task's earlier attempts.
     """
     for index in range(100):
         cluster.add_worker(f"worker{index}", 1)
-    executor = cluster.submit_job(plans.build_scan_plan(), file_count=25, settings=MANY_TASKS)
+    file_count = 100 // row_groups_per_file
+    executor = cluster.submit_job(plans.build_scan_plan(), "job", file_count, row_groups_per_file, MANY_TASKS)
     cluster.run_to_set("stage0")
     attempt_counts, times, execute_task = Counter(), {}, executor.execute_task
     executor.execute_task = lambda task, attempt_id: replace(
@@ -145,6 +148,25 @@ def test_writes_on_slow_servers_are_repeated_until_one_avoids_them(tmp_path):
     assert cluster.now - started_at < 50
     assert max(attempt_counts.values()) > 2 and attempt_counts.total() < 135
     assert not any(worker.slow_until for worker in cluster.scheduler._pool.workers.values())
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_stalled_tail_of_writes_is_repeated_at_once(tmp_path, has_takeover):
+    """80 tasks end after 20 s, and the other 20 would take 200 s."""
+    cluster, task_ids = FakeCluster(tmp_path), {}
+    started_at, advance_time = cluster.now, cluster.advance_time
+
+    def get_sync_seconds(start: StartAttempt, count: int) -> float:
+        return 1 if count else 200 if task_ids.setdefault(get_task_id(start), len(task_ids)) % 5 == 0 else 19
+
+    def advance_with_takeover(seconds: float) -> None:
+        advance_time(seconds)
+        if has_takeover and cluster.now == started_at + 15:
+            cluster.restart_driver()
+
+    cluster.advance_time = advance_with_takeover
+    assert run_writes(cluster, get_sync_seconds, row_groups_per_file=1).total() == 120
+    assert cluster.now - started_at <= 28
 
 
 def test_writes_on_saturated_storage_are_rarely_repeated(tmp_path):

@@ -235,6 +235,7 @@ class JobRun:
         if children and isinstance(record, TaskManifest):
             self.resizer.divide_remainder(children[-1])
         self.progressed_at = task.task_set.statistics.finished_at = now
+        task.task_set.statistics.commit_times.append(now)
         self.totals.end_stall()
         self.storage_failures.record_progress()
         # Recovery can discard the manifest that holds a sum, which would change the layout of a later fixed stage.

@@ -9,13 +9,17 @@ import math
 import statistics
 
 from partita.scheduler.dispatch.workers import WorkerPool
-from partita.scheduler.graph.task_set import RunningAttempt, TaskState
+from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 
 _MAX_ATTEMPT_COUNT = 8
 _MAX_UNFINISHED_SHARE = 0.5
 """Of one wave of tasks. With more, most servers are still busy."""
 _PROBE_SHARE = 0.01
 """Of a wave or of the idle slots: the duplicates that need no earlier win, for each doubling of a task's duration."""
+_STALLED_TAIL_SHARE = 0.25
+"""Of a wave. If the commits have nearly stopped with no more tasks unfinished, each may have a duplicate at once."""
+_RATE_SAMPLE_SHARE = 1 / 8
+"""The rate of commits is measured over as many as this share of the unfinished tasks."""
 _BLOCKED_BUDGET_SECONDS = 60.0
 """Duplicates that are blocked too are never refunded, so the budget grows with each doubling beyond this duration."""
 _OVERDUE_FACTOR = 1.5
@@ -42,12 +46,14 @@ def is_write_overdue(task: TaskState, pool: WorkerPool, now: float, min_seconds:
         budget = max(probe_count, pool.workers[first.worker_id].slot_count)
         doubling_count = math.log2(max((now - first.started_at) / _BLOCKED_BUDGET_SECONDS, 1))
         return task_set.statistics.rewrite_count < budget * (1 + doubling_count)
-    if len(task_set.tasks) - task_set.committed_count > _MAX_UNFINISHED_SHARE * wave_size:
+    if (unfinished_count := len(task_set.tasks) - task_set.committed_count) > _MAX_UNFINISHED_SHARE * wave_size:
         return False
     totals, size_bytes = task_set.statistics, task.spec.size_bytes
     usual_seconds = max(totals.estimate_seconds(size_bytes) or 0.0, min_seconds)
-    doubling_count = math.log2(max((now - first.started_at) / usual_seconds, 1))
-    if totals.rewrite_count >= probe_count * (1 + doubling_count):
+    doubling_count = math.log2(max((now - _estimate_start(first, task_set, usual_seconds)) / usual_seconds, 1))
+    is_tail = task.attempt_count == 1 and unfinished_count <= _STALLED_TAIL_SHARE * wave_size
+    is_stalled = is_tail and _is_stalled(task_set, unfinished_count, now)
+    if not is_stalled and totals.rewrite_count >= probe_count * (1 + doubling_count):
         return False
     expected_seconds = usual_seconds
     if totals.rewrite_timings:  # They ran on storage as it is now.
@@ -57,8 +63,24 @@ def is_write_overdue(task: TaskState, pool: WorkerPool, now: float, min_seconds:
     # A new attempt must first repeat the work that preceded the fsync.
     min_wait_seconds = max(latest.progressed_at - latest.started_at, min_seconds)
     known_at = now - pool.workers[latest.worker_id].measure_lag(now)
-    is_late = known_at - latest.started_at > _OVERDUE_FACTOR * expected_seconds
+    elapsed_seconds = known_at - _estimate_start(latest, task_set, usual_seconds)
+    is_late = elapsed_seconds > (1 if is_stalled else _OVERDUE_FACTOR) * expected_seconds
     return is_late and known_at - latest.progressed_at >= min_wait_seconds
+
+
+def _estimate_start(running: RunningAttempt, task_set: TaskSet, usual_seconds: float) -> float:
+    """An adopted attempt counts as having run for usual_seconds at its adoption, or since the start of its set."""
+    if not running.is_adopted:
+        return running.started_at
+    return max(running.started_at - usual_seconds, min(task_set.statistics.started_at or math.inf, running.started_at))
+
+
+def _is_stalled(task_set: TaskSet, unfinished_count: int, now: float) -> bool:
+    """Whether, at the recent rate of commits, the unfinished tasks would need longer than the mean task."""
+    commit_times = task_set.statistics.commit_times
+    mean_seconds = task_set.statistics.metrics.wall_seconds / max(task_set.committed_count, 1)
+    count = min(math.ceil(unfinished_count * _RATE_SAMPLE_SHARE), len(commit_times))
+    return count > 0 and now - commit_times[-count] > mean_seconds * count / unfinished_count
 
 
 def record_rewrite_outcome(task: TaskState, winner: RunningAttempt, now: float) -> None:
