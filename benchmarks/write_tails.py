@@ -20,17 +20,18 @@ from partita.model.task import TaskMetrics
 from partita.scheduler import events
 from partita.scheduler.commands import StopAttempt
 from tests.scheduler import plans
-from tests.scheduler.fake_cluster import TIMER_SECONDS, FakeCluster, get_task_id
+from tests.scheduler.fake_cluster import TEST_CONFIG, TIMER_SECONDS, FakeCluster, get_task_id
 
 WORKER_COUNT, SLOT_COUNT, SERVER_COUNT = 400, 2, 60
 SERVER_RATE, CHUNK_SIZE, FILE_SIZE = 200, 67, 136
 """In MB/s and MB."""
-COMPUTE_SECONDS, UNCACHED_SECONDS, TAKEOVER_SECONDS = 4, 6, 8
+PREFETCH_SECONDS, COMPUTE_SECONDS, UNCACHED_SECONDS, TAKEOVER_SECONDS = 18, 3.5, 4.5, 8
+CONFIG = replace(TEST_CONFIG, is_storage_remote=True, changes_per_second=750)
 SLOW_RATES = {
     "equal": [],
     "two at 59 MB/s": [59, 59],
     "one at 20 MB/s": [20],
-    "14 at 70 to 150 MB/s": np.linspace(70, 150, 14),
+    "15 at 85 to 160 MB/s": np.append(np.linspace(85, 160, 15), np.linspace(165, 230, 45)),
     "all at 59 to 213 MB/s": 213 - 154 * np.linspace(0, 1, SERVER_COUNT) ** 2,
 }
 
@@ -44,10 +45,10 @@ class Write:
 
 
 class Servers:
-    def __init__(self, slow_rates, avoids_heavy_load: bool, generator: np.random.Generator) -> None:
+    def __init__(self, slow_rates, load_ratio: float, generator: np.random.Generator) -> None:
         self.rates = np.append(slow_rates, [SERVER_RATE] * (SERVER_COUNT - len(slow_rates)))
         self.pairs, self.remaining_sizes, self.total_size = np.zeros((0, 2), int), np.zeros(0), 0.0
-        self._avoids_heavy_load, self._generator = avoids_heavy_load, generator
+        self._load_ratio, self._generator, self._grace_seconds = load_ratio, generator, np.zeros(SERVER_COUNT)
         self._chunk_counts, self._is_avoided = np.zeros(SERVER_COUNT), np.zeros(SERVER_COUNT, bool)
 
     def add_chunk(self, size: float) -> int:
@@ -59,7 +60,7 @@ class Servers:
         return len(self.pairs) - 1
 
     def advance_writes(self, seconds: float) -> None:
-        """The master avoids a server with over 4 chunks and three times the mean, unless a fifth of them qualify."""
+        """The master avoids a server with over 4 chunks and load_ratio times the mean, unless a fifth qualify."""
         active = np.flatnonzero(self.remaining_sizes > 0)
         pairs, chunk_rates = self.pairs[active], np.zeros(len(active))
         loads = np.bincount(pairs.ravel(), minlength=SERVER_COUNT)
@@ -67,20 +68,26 @@ class Servers:
             free_rates = self.rates - np.bincount(pairs.ravel(), chunk_rates.repeat(2), SERVER_COUNT)
             chunk_rates += (free_rates / np.maximum(loads, 1))[pairs].min(axis=1)
         self.remaining_sizes[active] -= np.minimum(chunk_rates, SERVER_RATE / 2) * seconds
-        is_heavy = loads > max(4, 3 * loads.mean())
-        self._is_avoided = is_heavy & (self._avoids_heavy_load and is_heavy.mean() <= 0.2)
+        is_heavy = loads > max(4, self._load_ratio * loads.mean())
+        self._grace_seconds = np.where(is_heavy, 3, self._grace_seconds - seconds)
+        self._is_avoided = (self._grace_seconds > 0) & ((self._grace_seconds > 0).mean() <= 0.2)
 
 
-def run_stage(scenario: str, avoids_heavy_load: bool, fault_seconds: float, seed: int) -> tuple[float, float]:
+def run_stage(scenario: str, load_ratio: float, is_paced: bool, fault_seconds: float, seed: int) -> tuple[float, float]:
     generator = np.random.default_rng(seed)
-    servers = Servers(SLOW_RATES[scenario], avoids_heavy_load, generator)
+    servers = Servers(SLOW_RATES[scenario], load_ratio, generator)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        cluster = FakeCluster(Path(directory))
+        config = replace(CONFIG, min_paced_task_count=CONFIG.min_paced_task_count if is_paced else 1 << 30)
+        cluster = FakeCluster(Path(directory), config)
         for index in range(WORKER_COUNT):
             cluster.add_worker(f"worker{index}", SLOT_COUNT)
         task_count, settings = WORKER_COUNT * SLOT_COUNT, JobSettings(task_size_bytes=1)
-        executor = cluster.submit_job(plans.build_scan_plan(), "job", task_count, 1, settings)
+        plan = plans.build_fetch_plan()
+        plan = replace(plan, exchanges=(replace(plan.exchanges[0], estimated_bytes=1 << 30),))
+        executor = cluster.submit_job(plan, "job", task_count, 1, settings)
         cluster.run_to_set("stage0")
+        cluster.advance_time(PREFETCH_SECONDS)
+        cluster.run_to_set("stage1")
         started_at, writes, finished_ids, execute_task = cluster.now, {}, set(), executor.execute_task
         executor.execute_task = lambda task, key: replace(
             execute_task(task, key), metrics=TaskMetrics(wall_seconds=cluster.now - writes[key].started_at)
@@ -99,10 +106,13 @@ def run_stage(scenario: str, avoids_heavy_load: bool, fault_seconds: float, seed
             progress = defaultdict(dict)
             for key, start in list(cluster.running.items()):
                 if key not in writes:
-                    compute_seconds = (UNCACHED_SECONDS if seconds else COMPUTE_SECONDS) * generator.uniform(0.8, 1.3)
+                    is_cached = start.assignment.cache_mode == "read"
+                    compute_seconds = (COMPUTE_SECONDS if is_cached else UNCACHED_SECONDS) * generator.uniform(0.8, 1.3)
                     writes[key] = Write(cluster.now, compute_seconds, FILE_SIZE * generator.uniform(0.9, 1.1))
                 write = writes[key]
-                share = progress[start.worker_id][key] = min((cluster.now - write.started_at) / write.compute_seconds, 1)
+                share = progress[start.worker_id][key] = min(
+                    (cluster.now - write.started_at) / write.compute_seconds, 1
+                )
                 while (offset := len(write.chunk_indexes) * CHUNK_SIZE) < share * write.size:
                     write.chunk_indexes.append(servers.add_chunk(min(write.size - offset, CHUNK_SIZE)))
                 if share == 1 and max(servers.remaining_sizes[write.chunk_indexes]) <= 0:
@@ -127,15 +137,18 @@ def main() -> None:
     parser.add_argument(
         "--fault-seconds", type=float, default=np.inf, help="when the driver and a quarter of the workers are lost"
     )
+    parser.add_argument(
+        "--load-ratios", nargs="+", type=float, default=[1000, 2], help="the master's CS_HEAVY_LOAD_RATIO_THRESHOLD"
+    )
     args = parser.parse_args()
-    print(f"| Master avoids loaded servers | {' | '.join(SLOW_RATES)} |\n|{'---|' * (len(SLOW_RATES) + 1)}")
+    print(f"| Load ratio | Paced | {' | '.join(SLOW_RATES)} |\n|{'---|' * (len(SLOW_RATES) + 2)}")
     with ProcessPoolExecutor(4) as pool:
-        for avoids_heavy_load in (False, True):
-            cases = itertools.product(SLOW_RATES, [avoids_heavy_load], [args.fault_seconds], range(args.seeds))
+        for options in itertools.product(args.load_ratios, (False, True)):
+            cases = [(name, *options, args.fault_seconds, seed) for name in SLOW_RATES for seed in range(args.seeds)]
             results = np.array(list(pool.map(run_stage, *zip(*cases, strict=True))))
             means = results.reshape(len(SLOW_RATES), args.seeds, 2).mean(axis=1)
             cells = (f"{seconds:.0f} s, {extra_share:+.0%}" for seconds, extra_share in means)
-            print(f"| {avoids_heavy_load} | {' | '.join(cells)} |", flush=True)
+            print(f"| {options[0]:g} | {options[1]} | {' | '.join(cells)} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -2,10 +2,11 @@
 
 import bisect
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sequence
 from functools import partial
 from operator import attrgetter
+from typing import NamedTuple
 
 import numpy as np
 
@@ -27,13 +28,23 @@ _MIN_POSITIONS_PER_ROW_GROUP = 8
 _POSITION_COLUMN_BYTES = 32
 """A generous width of one column of a position exchange, which turns its estimated size into rows."""
 _MAX_HINTS_PER_EVENT = 64
+_CHANGES_PER_HINT = 16
+"""A metadata server that syncs each change gets time for this many per hint. The hint's opens are about a third."""
+
+
+class _Hint(NamedTuple):
+    due_at: float
+    job_id: str
+    scan: Scan
+    key_range: KeyRange
+    worker: Worker
 
 
 class Prefetcher:
     def __init__(self, sharing: ReadSharing, context: SchedulerContext) -> None:
         self._sharing = sharing
         self._context = context
-        self._unsent_hints: deque[tuple[str, Scan, KeyRange, Worker]] = deque()
+        self._unsent_hints: deque[_Hint] = deque()
 
     def is_prefetched(self, task: TaskState) -> bool:
         scan = self._sharing.scans.get(task.task_set)
@@ -54,10 +65,14 @@ class Prefetcher:
             ):
                 (self._predict_added_rows if scan.is_sparse else self._predict_first_tasks)(run, scan)
         for _ in range(min(len(self._unsent_hints), _MAX_HINTS_PER_EVENT)):
-            job_id, scan, key_range, worker = self._unsent_hints.popleft()
-            if scan in self._sharing.runs and not scan.task_set.is_planned:
+            due_at, job_id, scan, key_range, worker = self._unsent_hints[0]
+            is_needed = scan in self._sharing.runs and not scan.task_set.is_planned
+            if is_needed and due_at > self._context.now:
+                break
+            self._unsent_hints.popleft()
+            if is_needed:
                 self._sharing.record_read(scan, key_range, worker, PREFETCH_MEMORY_SHARE * worker.task_memory_bytes)
-                scan.prefetched_ranges.append(key_range)
+                bisect.insort(scan.prefetched_ranges, key_range, key=attrgetter("start"))
                 splits = scan.files.index.select_row_groups(key_range)
                 self._context.outbox.append(PrefetchInput(worker.worker_id, job_id, splits))
 
@@ -85,9 +100,25 @@ class Prefetcher:
                 return
 
     def _assign_ranges(self, job_id: str, scan: Scan, key_ranges: list[KeyRange]) -> None:
-        slots = _list_slots(scan)
+        """All at once, the opens of a full run's hints would delay its key stages by the metadata server's queue."""
+        slots, now = _list_slots(scan), self._context.now
         count = min(len(key_ranges), len(slots))
-        self._unsent_hints += ((job_id, scan, key_ranges[i], slots[i * len(slots) // count]) for i in range(count))
+        hints = [_Hint(now, job_id, scan, key_ranges[i], slots[i * len(slots) // count]) for i in range(count)]
+        if (changes_per_second := self._context.config.changes_per_second) and not scan.is_sparse:
+            interval_seconds = _CHANGES_PER_HINT / changes_per_second
+            hints = [
+                hint._replace(due_at=now + index * interval_seconds) for index, hint in enumerate(_interleave(hints))
+            ]
+        self._unsent_hints += hints
+
+
+def _interleave(hints: list[_Hint]) -> list[_Hint]:
+    """Return the first hint of each worker, then the second of each, and so on."""
+    counts, ranks = Counter[Worker](), {}
+    for hint in hints:
+        counts[hint.worker] += 1
+        ranks[hint] = counts[hint.worker]
+    return sorted(hints, key=ranks.__getitem__)
 
 
 def _list_slots(scan: Scan) -> list[Worker]:

@@ -17,6 +17,8 @@ _MIN_STRAGGLER_TAIL_SHARE = 0.05
 _MIN_ORDINARY_TAIL_SHARE = 0.25
 """Of the time that the stage has run. With less, most tasks of every last wave would commit a prefix."""
 _STRAGGLER_FACTOR = 2.0
+_CHANGES_PER_CUT = 30
+"""Of metadata, for the pieces of one remainder."""
 
 
 def request_prefix(running: RunningAttempt, context: SchedulerContext) -> None:
@@ -59,13 +61,21 @@ def request_prefixes_of_tail(tasks: Iterable[TaskState], context: SchedulerConte
         is_straggler = task.attempt_count > 1 or end - running.started_at > _STRAGGLER_FACTOR * expected_seconds
         share = _MIN_STRAGGLER_TAIL_SHARE if is_straggler else _MIN_ORDINARY_TAIL_SHARE
         min_seconds = max(_MIN_TAIL_SECONDS, share * (now - (task_set.statistics.started_at or now)))
-        if now - running.started_at >= _MIN_ATTEMPT_SECONDS and end > now + min_seconds:
+        is_measured = now - running.started_at >= _MIN_ATTEMPT_SECONDS
+        if changes_per_second := context.config.changes_per_second:
+            # The estimate for a new attempt includes the set's waits in fsync, which further tasks would not shorten.
+            is_measured = _has_rate(running)
+            min_seconds = max(min_seconds, unfinished_count * _CHANGES_PER_CUT / changes_per_second)
+        if is_measured and end > now + min_seconds:
             request_prefix(running, context)
 
 
 def project_end(running: RunningAttempt, task: TaskState, now: float) -> float:
-    has_rate = running.progress and running.reported_at - running.started_at >= _MIN_TAIL_SECONDS
-    return running.started_at + (project_duration(running, now) if has_rate else _estimate_seconds(task))
+    return running.started_at + (project_duration(running, now) if _has_rate(running) else _estimate_seconds(task))
+
+
+def _has_rate(running: RunningAttempt) -> bool:
+    return running.progress > 0 and running.reported_at - running.started_at >= _MIN_TAIL_SECONDS
 
 
 def _estimate_seconds(task: TaskState) -> float:
