@@ -9,6 +9,7 @@ import functools
 import logging
 import math
 import os
+import socket
 import time
 from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass
@@ -30,10 +31,12 @@ from partita.scheduler.config import MAX_SCHEDULER_COUNT, SchedulerConfig
 from partita.storage.cleanup import empty_trash, list_discarded_paths
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore
+from partita.storage.layout import LOCAL_STORAGE_PREFIX
 from partita.storage.lost_job_directories import fail_jobs_without_directory
 from partita.storage.replaced_outputs import remove_queued_outputs
 from partita.storage.reserve import write_reserved_decisions
 from partita.storage.submission import list_open_job_ids
+from partita.storage.write_slots import mark_driver_mount
 
 _DISCOVERY_SECONDS = 3.0
 _TRASH_POLL_SECONDS = 30.0
@@ -86,6 +89,7 @@ class Coordinator:
             self._poll_trash(functools.partial(empty_trash, skips_claimed=True)),
             self._poll_trash(_remove_queued_outputs),  # It writes guards, which blocks on full storage.
             self._distribute_removals(),
+            self._limit_mount_writes(),
             self._fail_undiscoverable_jobs(),
         )
 
@@ -270,6 +274,13 @@ class Coordinator:
             await asyncio.sleep(_TRASH_POLL_SECONDS)
             with contextlib.suppress(StorageUnavailableError):
                 await run_in_thread(self.driver.call_removal_function, remove)
+
+    async def _limit_mount_writes(self) -> None:
+        """A local run has no other job whose removal could free space."""
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as marker:
+            if LOCAL_STORAGE_PREFIX not in self.storage.directory:
+                await run_in_thread(mark_driver_mount, self.storage.directory, marker)
+            await asyncio.Event().wait()
 
     async def _distribute_removals(self) -> None:
         """The workers get the files of each directory that has stayed in the trash for a whole round."""

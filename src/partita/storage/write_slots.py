@@ -1,8 +1,9 @@
-"""Limits the concurrent writes of all processes on a nearly full FUSE mount, so that the mount answers other calls.
+"""Limits the concurrent writes of all processes on a FUSE mount, so that the mount can still remove files.
 
 On a full MooseFS, a write occupies one of the mount's ten threads for two minutes before it fails. With all threads
-occupied, the mount answers no unlink, so nothing frees space. A slot is a name in the abstract socket namespace, which
-the kernel releases when its process exits.
+occupied, the mount answers no unlink, so nothing frees space. The limit applies to a nearly full mount, and always to
+that of a cluster's driver, because storage can become full while the writes run. A slot is a name in the abstract
+socket namespace, which the kernel releases when its process exits.
 """
 
 import errno
@@ -13,9 +14,11 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
 
-from partita.files.posix.file_systems import is_fuse_directory
+from partita.files.posix.file_systems import is_fuse_directory, is_moosefs_device
 
-SLOT_COUNT = 6
+_SLOT_COUNT = 8
+_APPENDING_SLOT_COUNT = 6
+"""The other slots let records pass the files of tasks."""
 _MIN_AVAILABLE_FRACTION = 0.02
 """A full MooseFS still reports up to 64 MiB for each chunkserver."""
 _MAX_WAIT_SECONDS = 20.0
@@ -25,40 +28,56 @@ _SPACE_CHECK_SECONDS = 1.0
 
 @contextmanager
 def hold_write_slot(storage_directory: str, descriptor: int, *, is_appending: bool) -> Iterator[None]:
-    """Waits for a slot only while the file system of descriptor is nearly full.
+    """With is_appending, the wait for a slot has no timeout, because a close would block on the earlier data.
 
-    With is_appending the wait has no timeout, because a close would block on the earlier data. Otherwise it raises
-    ENOSPC after _MAX_WAIT_SECONDS, and the overwrite of an allocated block does not wait.
+    Otherwise it raises ENOSPC after _MAX_WAIT_SECONDS on nearly full storage, and an overwrite does not wait.
     """
     is_limited = is_fuse_directory(storage_directory)
     with _acquire_slot(storage_directory, descriptor, is_appending) if is_limited else nullcontext():
         yield
 
 
+def mark_driver_mount(storage_directory: str, marker: socket.socket) -> None:
+    """On MooseFS, the limit applies regardless of free space until marker, a Unix datagram socket, is closed."""
+    with suppress(OSError):  # The driver of another storage directory may have the name.
+        if is_moosefs_device(device := _read_device(storage_directory)):
+            marker.bind(_format_address(device, "driver"))
+
+
 @contextmanager
 def _acquire_slot(storage_directory: str, descriptor: int, is_appending: bool) -> Iterator[None]:
+    device, slot_count = _read_device(storage_directory), _APPENDING_SLOT_COUNT if is_appending else _SLOT_COUNT
     started_at = next_check_at = time.monotonic()
     with socket.socket(socket.AF_UNIX) as slot:
-        while not _try_bind_slot(slot, _read_device(storage_directory)):
+        while not _try_bind_slot(slot, device, slot_count):
             if (now := time.monotonic()) >= next_check_at:
                 status = os.fstatvfs(descriptor)
                 has_space = status.f_bavail > status.f_blocks * _MIN_AVAILABLE_FRACTION
-                if has_space or (not is_appending and os.fstat(descriptor).st_size):
+                if (has_space and not _has_driver(device)) or (not is_appending and os.fstat(descriptor).st_size):
                     break
-                # Without a connected data server the size is 0, and ENOSPC would name a wrong cause.
-                if status.f_blocks and not is_appending and now - started_at >= _MAX_WAIT_SECONDS:
+                is_full = status.f_blocks and not has_space  # Without a connected data server, the size is 0.
+                if is_full and not is_appending and now - started_at >= _MAX_WAIT_SECONDS:
                     raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), storage_directory)
                 next_check_at = time.monotonic() + _SPACE_CHECK_SECONDS
             time.sleep(_POLL_SECONDS)
         yield
 
 
-def _try_bind_slot(slot: socket.socket, device: int) -> bool:
-    for index in range(SLOT_COUNT):
+def _try_bind_slot(slot: socket.socket, device: int, slot_count: int) -> bool:
+    for index in reversed(range(slot_count)):
         with suppress(OSError):
-            slot.bind(f"\0partita-write-{device}-{index}")
+            slot.bind(_format_address(device, index))
             return True
     return False
+
+
+def _has_driver(device: int) -> bool:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
+        return not probe.connect_ex(_format_address(device, "driver"))
+
+
+def _format_address(device: int, name: int | str) -> str:
+    return f"\0partita-write-{device}-{name}"
 
 
 @functools.lru_cache(maxsize=64)
