@@ -169,7 +169,9 @@ def list_removal_order(directory: Storage) -> tuple[list[str], list[str]]:
     names = directory.list_directory("")
     guard_names = [name for name in names if name.startswith((layout.GLOB_GUARD_STEM, layout.GUARD_DIRECTORY))]
     other_names = (name for name in names if name not in guard_names)
-    return sorted(other_names, key=lambda name: not name.endswith(layout.EXCHANGE_SUFFIX)), guard_names
+    # A bundle holds the chunks of a whole stage, so it must get one of the limited truncations.
+    suffixes = layout.BUNDLE_SUFFIX, layout.EXCHANGE_SUFFIX
+    return sorted(other_names, key=lambda name: [not name.endswith(suffix) for suffix in suffixes]), guard_names
 
 
 def remove_entries(storage: Storage, directory_path: str, names: Sequence[str], is_intermediate: bool = False) -> int:

@@ -83,6 +83,7 @@ TOMBSTONE_NAME = "partita-seal"
 
 # In a job directory.
 EXCHANGE_SUFFIX = ".exchange"
+BUNDLE_SUFFIX = f".bundle{EXCHANGE_SUFFIX}"
 TASK_SUFFIX = ".task"
 ADAPTIVE_SUFFIX = ".adaptive"
 MARKER_SUFFIX = ".marker"

@@ -19,11 +19,12 @@ from partita.files.posix.file_systems import is_fuse_directory, is_moosefs_devic
 from partita.files.posix.real_paths import resolve_real_path
 from partita.files.posix.revalidation import confirm_absence, is_absent_on_fuse, revalidate_path
 from partita.model.paths import join_path
+from partita.storage.close_pacing import deferred_closer, is_on_moosefs
 from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.file_modes import StorageWriters
 from partita.storage.interface import NO_SYMLINK_ERRNOS, FileInfo, Item, Result
 from partita.storage.layout import EXCHANGE_SUFFIX
-from partita.storage.space_release import MIN_TRUNCATED_BYTES, admit_removal, truncate_if_unlinked, try_reserve_open
+from partita.storage.space_release import MIN_TRUNCATED_BYTES, admit_removal, truncate_if_unlinked, truncation_budget
 from partita.storage.write_slots import hold_write_slot
 
 _VERIFY_SIZE_BYTES = 8 << 20
@@ -135,6 +136,8 @@ class PosixStorage:
             while max_bytes and (block := os.read(descriptor, min(max_bytes, _READ_SIZE_BYTES))):
                 content.write(block)
                 max_bytes -= len(block)
+            if not use_cache and is_on_moosefs(self._root.directory):  # A commit can check thousands of files.
+                deferred_closer.close_file(self.resolve_path(path), os.dup(descriptor))
             return content.getvalue()
 
     def create_inline_record(self, path: str, data: bytes) -> None:
@@ -253,7 +256,7 @@ class PosixStorage:
             return False
         info = self.get_info(path)
         is_candidate = info.link_count == 1 and info.size_bytes >= MIN_TRUNCATED_BYTES and not info.is_directory
-        return is_candidate and is_moosefs_device(info.device) and try_reserve_open()
+        return is_candidate and is_moosefs_device(info.device) and truncation_budget.try_reserve()
 
     def _share_entry(self, path: str, descriptor: int, group_mode_bits: int) -> None:
         writers = self._root._writers

@@ -17,7 +17,8 @@ from partita.model.job import ManifestFile
 from partita.model.paths import is_object_url
 from partita.model.plan import CsvFraming
 from partita.model.record import Record
-from partita.storage.interface import translate_storage_errors
+from partita.storage.close_pacing import pace_calls
+from partita.storage.interface import FileTree, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import find_output_manifest, read_output_manifest
 from partita.storage.posix import PosixStorage
@@ -44,7 +45,7 @@ def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner |
     if manifest is None:
         raise UsageError(f"{storage.directory} is not a Partita output: it has no valid {OUTPUT_MANIFEST_NAME}")
     check_file = partial(verify_file, storage.directory, csv_framings=manifest.csv_framings)
-    file_problems = (run_checks or storage.run_parallel)(check_file, manifest.files)
+    file_problems = run_file_checks(storage, check_file, manifest.files, run_checks)
     problems = [
         f"{file.path}: {problem}" for file, problem in zip(manifest.files, file_problems, strict=True) if problem
     ]
@@ -61,6 +62,14 @@ def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner |
         problems.append(f"{OUTPUT_MANIFEST_NAME}: its files have {row_count} rows, expected {manifest.row_count}")
     size_bytes = sum(file.size_bytes for file in manifest.files)
     return VerificationReport(manifest.job_id, len(manifest.files), size_bytes, row_count, tuple(problems))
+
+
+def run_file_checks(
+    tree: FileTree, check_file: Callable[[Any], str | None], files: Sequence[Any], run_checks: CheckRunner | None
+) -> list[str | None]:
+    if run_checks is not None:
+        return run_checks(check_file, files)
+    return tree.run_parallel(pace_calls(check_file, files, tree.resolve_path("")), files)
 
 
 def verify_file(

@@ -18,7 +18,7 @@ from partita.storage.delta.snapshot import TableSnapshot, add_missing_row_counts
 from partita.storage.interface import translate_storage_errors
 from partita.storage.output_manifest import find_output_manifest
 from partita.storage.trees import open_tree
-from partita.storage.verification import CheckRunner, VerificationReport, open_uncached, verify_file
+from partita.storage.verification import CheckRunner, VerificationReport, open_uncached, run_file_checks, verify_file
 
 
 class _ExpectedFile(NamedTuple):
@@ -42,7 +42,7 @@ def verify_table(snapshot: TableSnapshot, run_checks: CheckRunner | None = None)
         if directory_manifest := find_output_manifest(table, directory):
             entries |= {f"{directory}/{entry.path}": entry for entry in directory_manifest.files}
     expected_files = [_ExpectedFile(file, entries.get(file.log_path), file.size_bytes) for file in files]
-    results = (run_checks or table.run_parallel)(partial(_verify_table_file, table.directory), expected_files)
+    results = run_file_checks(table, partial(_verify_table_file, table.directory), expected_files, run_checks)
     problems = [f"{file.log_path}: {problem}" for file, problem in zip(files, results, strict=True) if problem]
     row_count = sum(file.live_row_count for file in snapshot.files)
     log_problems = find_log_damage(table, snapshot)
