@@ -21,6 +21,7 @@ from partita.scheduler import events
 from partita.scheduler.commands import StopAttempt
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, TIMER_SECONDS, FakeCluster, get_task_id
+from tests.scheduler.test_write_pacing import finish_key_stages
 
 WORKER_COUNT, SLOT_COUNT, SERVER_COUNT = 400, 2, 60
 SERVER_RATE, CHUNK_SIZE, FILE_SIZE = 200, 67, 136
@@ -86,8 +87,7 @@ def run_stage(scenario: str, load_ratio: float, is_paced: bool, fault_seconds: f
         plan = replace(plan, exchanges=(replace(plan.exchanges[0], estimated_bytes=1 << 30),))
         executor = cluster.submit_job(plan, "job", task_count, 1, settings)
         cluster.run_to_set("stage0")
-        cluster.advance_time(PREFETCH_SECONDS)
-        cluster.run_to_set("stage1")
+        finish_key_stages(cluster, PREFETCH_SECONDS)
         started_at, writes, finished_ids, execute_task = cluster.now, {}, set(), executor.execute_task
         executor.execute_task = lambda task, key: replace(
             execute_task(task, key), metrics=TaskMetrics(wall_seconds=cluster.now - writes[key].started_at)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from partita.model.settings import JobSettings
-from partita.scheduler.commands import PrefetchInput, RequestPrefix
+from partita.scheduler.commands import CommitLayout, PrefetchInput, RequestPrefix
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster
 
@@ -23,10 +23,19 @@ def start_key_stage(directory, config=CONFIG) -> FakeCluster:
     return cluster
 
 
+def finish_key_stages(cluster: FakeCluster, seconds: float) -> None:
+    """The fetch is planned this many seconds after the scan's end."""
+    cluster.held_command_types = (CommitLayout,)
+    cluster.run_until(lambda: cluster.held_commands)
+    cluster.advance_time(seconds)
+    cluster.release_held_commands()
+    cluster.run_to_set("stage1")
+
+
 def start_fetch(directory, config=CONFIG) -> FakeCluster:
     cluster = start_key_stage(directory, config)
-    cluster.advance_time(5)
-    cluster.run_to_set("stage1")
+    cluster.advance_time(3)
+    finish_key_stages(cluster, 3)
     return cluster
 
 
@@ -35,16 +44,18 @@ def advance_with_progress(cluster: FakeCluster, progress: float, seconds: float)
     cluster.advance_time(seconds)
 
 
-def test_hints_follow_the_rate_of_changes_and_each_worker_gets_one_before_any_gets_two(tmp_path):
+def test_hints_follow_the_rate_of_changes_and_half_of_them_await_the_scan(tmp_path):
     cluster = start_key_stage(tmp_path)
-    cluster.advance_time(2)
-    assert sorted(Counter(hint.worker_id for hint in cluster.list_commands(PrefetchInput)).values()) == [1] * 19 + [2]
-    cluster.run_to_set("stage1")
+    cluster.advance_time(1)
+    assert 14 <= len(cluster.list_commands(PrefetchInput)) <= 16
+    cluster.advance_time(10)
+    assert list(Counter(hint.worker_id for hint in cluster.list_commands(PrefetchInput)).values()) == [1] * 20
+    finish_key_stages(cluster, 0.5)
     hints = {hint.splits: hint.worker_id for hint in cluster.list_commands(PrefetchInput)}
     for start in cluster.list_running("stage1"):
         assert hints[tuple(start.assignment.task.file_splits["rows"])] == start.worker_id
     cluster.run_to_commit()
-    assert len(cluster.list_commands(PrefetchInput)) == 21
+    assert 29 <= len(cluster.list_commands(PrefetchInput)) <= 31
 
 
 def test_half_of_the_wave_runs_while_its_attempts_wait_in_fsync(tmp_path):

@@ -30,14 +30,17 @@ _POSITION_COLUMN_BYTES = 32
 _MAX_HINTS_PER_EVENT = 64
 _CHANGES_PER_HINT = 16
 """A metadata server that syncs each change gets time for this many per hint. The hint's opens are about a third."""
+_MAX_BURST_SECONDS = 0.5
 
 
 class _Hint(NamedTuple):
-    due_at: float
     job_id: str
     scan: Scan
     key_range: KeyRange
     worker: Worker
+    interval_seconds: float = 0.0
+    """The next hint follows after this long."""
+    awaited_sets: Sequence[TaskSet] = ()
 
 
 class Prefetcher:
@@ -45,6 +48,7 @@ class Prefetcher:
         self._sharing = sharing
         self._context = context
         self._unsent_hints: deque[_Hint] = deque()
+        self._next_hint_at = 0.0
 
     def is_prefetched(self, task: TaskState) -> bool:
         scan = self._sharing.scans.get(task.task_set)
@@ -64,13 +68,15 @@ class Prefetcher:
                 and _fetches_most_columns(scan.task_set, run.graph.plan)
             ):
                 (self._predict_added_rows if scan.is_sparse else self._predict_first_tasks)(run, scan)
+        now = self._context.now
         for _ in range(min(len(self._unsent_hints), _MAX_HINTS_PER_EVENT)):
-            due_at, job_id, scan, key_range, worker = self._unsent_hints[0]
+            job_id, scan, key_range, worker, interval_seconds, awaited_sets = self._unsent_hints[0]
             is_needed = scan in self._sharing.runs and not scan.task_set.is_planned
-            if is_needed and due_at > self._context.now:
+            if is_needed and (self._next_hint_at > now or any(item.has_unfinished_tasks for item in awaited_sets)):
                 break
             self._unsent_hints.popleft()
             if is_needed:
+                self._next_hint_at = max(self._next_hint_at, now - _MAX_BURST_SECONDS) + interval_seconds
                 self._sharing.record_read(scan, key_range, worker, PREFETCH_MEMORY_SHARE * worker.task_memory_bytes)
                 bisect.insort(scan.prefetched_ranges, key_range, key=attrgetter("start"))
                 splits = scan.files.index.select_row_groups(key_range)
@@ -100,14 +106,19 @@ class Prefetcher:
                 return
 
     def _assign_ranges(self, job_id: str, scan: Scan, key_ranges: list[KeyRange]) -> None:
-        """All at once, the opens of a full run's hints would delay its key stages by the metadata server's queue."""
-        slots, now = _list_slots(scan), self._context.now
+        """All at once, the opens of a full run's hints would delay its key stages by the metadata server's queue.
+
+        The second half waits for the scan of the keys, whose reads and writes it would delay too.
+        """
+        slots = _list_slots(scan)
         count = min(len(key_ranges), len(slots))
-        hints = [_Hint(now, job_id, scan, key_ranges[i], slots[i * len(slots) // count]) for i in range(count)]
+        hints = [_Hint(job_id, scan, key_ranges[i], slots[i * len(slots) // count]) for i in range(count)]
         if (changes_per_second := self._context.config.changes_per_second) and not scan.is_sparse:
-            interval_seconds = _CHANGES_PER_HINT / changes_per_second
+            snapshot_set, seconds = scan.task_set.inputs[0].snapshot_set, _CHANGES_PER_HINT / changes_per_second
+            scan_sets = [item for item in snapshot_set.consumer_sets if item.is_planned] if snapshot_set else []
             hints = [
-                hint._replace(due_at=now + index * interval_seconds) for index, hint in enumerate(_interleave(hints))
+                hint._replace(interval_seconds=seconds, awaited_sets=scan_sets if 2 * index >= count else ())
+                for index, hint in enumerate(_interleave(hints))
             ]
         self._unsent_hints += hints
 
