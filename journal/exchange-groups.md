@@ -106,8 +106,8 @@ of a stage, so small jobs get none.
 | Slots of a group | The most that workers with nine tenths of all slots have, and at least 4. Smaller workers run no group. |
 | Local disk | At most 2 GiB of decoded rows for each slot, compressed like the exchange |
 | Start | On any free slot. The group grows as the worker's other tasks end. A second group needs a quarter of its slots. |
-| End | Once its last merges run, its idle slots go to other tasks. |
-| Another job below its share | It gets single slots of the group within 0.2 s. The newest subtasks are stopped, and run again. |
+| End | Once its worker reports that all its merges have started, its idle slots go to other tasks. |
+| Another job below its share | It gets single slots of the group within 0.2 s. The newest subtasks are stopped, and run again. The group [grows back](idle-slots.md) once its own job is below its share. |
 | A key larger than a slot's share | Several tasks or subtasks divide its files, so its readers can be divided too. |
 | A subtask crashes, or has a storage error | It runs once more before the group fails. |
 | Out of memory, a full local disk, a bad input file, a second failure by crash or lost worker, or a scan of over 16 minutes | The group is split into ordinary tasks. |

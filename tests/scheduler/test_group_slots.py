@@ -1,4 +1,4 @@
-"""The driver's reservation for a group shrinks for a job below its share, and when the group's last merges run."""
+"""The driver's reservation for a group shrinks for a job below its share, grows back, and ends with its merges."""
 
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -8,7 +8,7 @@ import pytest
 from partita.model.assignment import Attempt
 from partita.model.plan import ALL_KEYS
 from partita.scheduler.config import SchedulerConfig
-from partita.scheduler.dispatch.group_slots import has_room, release_idle_slots, shrink_groups
+from partita.scheduler.dispatch.group_slots import has_room, release_idle_slots, restore_groups, shrink_groups
 from partita.scheduler.dispatch.workers import Worker, WorkerPool
 from partita.scheduler.graph.layout import GroupSpec, TaskSpec
 from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
@@ -47,10 +47,31 @@ def test_waiting_job_gets_slots_up_to_its_share(group, task_count: int, weight: 
 
 
 @pytest.mark.parametrize(
-    ("progress", "subtask_count", "expected_count"), [(0.45, 1, 0), (0.9, 7, 1), (0.9, 3, 5), (1, 0, 7)]
+    ("other_count", "has_ready_task", "subtask_count", "expected_count"),
+    [(99, True, 0, 8), (5, True, 0, 3), (5, False, 0, 3), (0, True, 0, 1), (99, True, 1, 1)],
 )
-def test_only_the_last_merges_release_slots(group, progress: float, subtask_count: int, expected_count: int) -> None:
-    group.running.progress, group.running.subtask_count = progress, subtask_count
+def test_shrunk_group_grows_back_up_to_its_share(group, other_count, has_ready_task, subtask_count, expected_count):
+    shrink_groups([(group.run, group.running)], {group.run: 1, create_run(0, create_task(None, 99)): 64}, group.pool)
+    assert group.running.attempt.slot_count == 1
+    other_run = create_run(other_count, create_task(None, 99) if has_ready_task else None)
+    group.running.subtask_count = subtask_count
+    for adjust_groups in (restore_groups, shrink_groups):
+        adjust_groups([(group.run, group.running)], {group.run: 1, other_run: 1}, group.pool)
+        assert group.run.busy_slot_count == group.worker.busy_slot_count == expected_count
+    group.pool.remove_attempt(group.worker, group.running)
+    assert group.worker.free_slot_count == SLOT_COUNT
+
+
+def test_group_does_not_grow_at_the_cost_of_a_waiting_job_with_fewer_slots(group) -> None:
+    weights = {group.run: 1, create_run(0, create_task(None, 99)): 1, create_run(99): 1}
+    for adjust_groups in (shrink_groups, restore_groups):
+        adjust_groups([(group.run, group.running)], weights, group.pool)
+        assert group.running.attempt.slot_count == 4
+
+
+@pytest.mark.parametrize(("subtask_count", "expected_count"), [(0, 0), (7, 1), (3, 5), (1, 7)])
+def test_only_the_last_merges_release_slots(group, subtask_count: int, expected_count: int) -> None:
+    group.running.progress, group.running.subtask_count = 0.9, subtask_count
     release_idle_slots([(group.run, group.running)], group.pool)
     assert group.worker.free_slot_count == expected_count
     assert has_room(group.worker, group.running.task, SLOT_COUNT) == (expected_count > 1)

@@ -292,6 +292,8 @@ class Worker:
             heartbeat = events.HeartbeatReceived(self.worker_id, progress, "mount hangs" if is_unhealthy else None)
             if now < self._world.slow_probes_end_at and len(self._syncing_ids & progress.keys()) > 1:
                 heartbeat = replace(heartbeat, unhealthy_reason="a write hangs", has_only_slow_writes=True)
+            if self._world.has_groups:  # The scheduler ignores the ids of other attempts.
+                heartbeat = replace(heartbeat, ending_group_ids=tuple(key for key in progress if key[-1] in "13579"))
             if self._world.has_backlog:
                 heartbeat = replace(heartbeat, start_order_count=self.connection.start_order_count, sent_at=now)
             self.connection.send_event(heartbeat)

@@ -79,6 +79,21 @@ def test_other_attempts_take_slots_from_the_newest_subtasks() -> None:
     asyncio.run(run())
 
 
+def test_group_is_ending_only_once_all_its_merges_have_started() -> None:
+    async def run() -> None:
+        worker = Worker()
+        worker.start_task("other", SnapshotTask(0, ()), SLOT_COUNT - 1)
+        worker.start_task("group", GROUP, SLOT_COUNT)
+        while not isinstance((subtask := list(worker.assignments.values())[-1]).task, MergeTask):
+            assert worker.list_ending_group_ids() == ()
+            await worker.end_attempt(subtask.attempt.attempt_id)
+        assert worker.list_ending_group_ids() == ()
+        await worker.end_attempt(subtask.attempt.attempt_id)
+        assert worker.list_ending_group_ids() == ("group",)
+
+    asyncio.run(run())
+
+
 def test_failed_group_stops_its_subtasks_and_removes_their_files() -> None:
     async def run() -> None:
         worker = Worker()

@@ -68,6 +68,8 @@ class Heartbeat(Record, frozen=True, tag=True):
     sent_at: float = 0.0
     """On the worker's monotonic clock."""
     has_only_slow_writes: bool = False
+    ending_group_ids: tuple[str, ...] = ()
+    """The attempts of groups that have started all their merges."""
 
 
 class AttemptReport(Record, frozen=True, tag=True):

@@ -87,6 +87,8 @@ class HeartbeatReceived(Event, frozen=True):
     """On the worker's clock, which has an unknown offset."""
     has_only_slow_writes: bool = False
     """unhealthy_reason is an overdue write probe, which saturated storage causes on all workers."""
+    ending_group_ids: tuple[str, ...] = ()
+    """The attempts of groups that have started all their merges."""
 
 
 class ClusterChanged(Event, frozen=True):

@@ -315,8 +315,9 @@ class Scheduler:
         for attempt_id, running in worker.attempts.items():
             if (progress := event.progress.get(attempt_id)) is not None:
                 if running.attempt.slot_count > 1 and running.is_group:  # Its running subtasks are listed too.
-                    running.subtask_count = sum(key.startswith(f"{attempt_id}-") for key in event.progress)
-                    busy_slot_count += running.subtask_count
+                    subtask_count = sum(key.startswith(f"{attempt_id}-") for key in event.progress)
+                    running.subtask_count = max(subtask_count, 1) if attempt_id in event.ending_group_ids else 0
+                    busy_slot_count += subtask_count
                 else:
                     busy_slot_count += running.attempt.slot_count
                 running.record_progress(progress, now)

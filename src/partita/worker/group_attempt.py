@@ -47,6 +47,11 @@ class GroupAttempt:
     def has_pending_subtask(self) -> bool:
         return bool(self._pending)
 
+    @property
+    def has_started_all_merges(self) -> bool:
+        """It then never needs more slots than now, unless a subtask fails."""
+        return self._has_merges and not self._pending
+
     def compute_progress(self, subtask_progress: dict[str, float]) -> float:
         """The loads and the merges count half each."""
         progress = dict.fromkeys(self._results, 1.0)

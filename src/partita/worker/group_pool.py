@@ -64,6 +64,10 @@ class GroupPool(ExecutorPool):
         groups = self._list_unfinished_groups()
         return progress | {group.attempt.attempt_id: group.compute_progress(progress) for group in groups}
 
+    def list_ending_group_ids(self) -> tuple[str, ...]:
+        groups = self._list_unfinished_groups()
+        return tuple(group.attempt.attempt_id for group in groups if group.has_started_all_merges)
+
     def find_stalls(self) -> dict[str, AttemptStall]:
         return {parse_group_id(attempt_id): stall for attempt_id, stall in super().find_stalls().items()}
 

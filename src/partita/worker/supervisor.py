@@ -348,6 +348,7 @@ class Supervisor:
                     link.start_order_count,
                     time.monotonic(),
                     has_only_slow_writes,
+                    self._pool.list_ending_group_ids(),
                 )
             )
             await asyncio.sleep(HEARTBEAT_SECONDS)

@@ -10,8 +10,6 @@ from partita.scheduler.run import JobRun
 
 _MAX_RELEASED_SLOT_COUNT = 64
 """For one job in one timer event."""
-_MIN_ENDING_PROGRESS = 0.6
-"""The loads are the first half, and their idle slots are needed again."""
 
 
 def has_room(worker: Worker, task: TaskState, slot_count: int) -> bool:
@@ -44,16 +42,33 @@ def shrink_groups(
             released_count += 1
 
 
+def restore_groups(
+    groups: Sequence[tuple[JobRun, RunningAttempt]], weights: Mapping[JobRun, float], pool: WorkerPool
+) -> None:
+    """Undo shrink_groups for jobs that are now below their shares. A group then grows as other attempts end."""
+    if not groups:
+        return
+    mean_usage = sum(run.busy_slot_count for run in weights) / sum(weights.values())
+    waiting_usages = (run.busy_slot_count / weights[run] for run in weights if run.graph.peek_ready_task())
+    max_usage = min(mean_usage, min(waiting_usages, default=mean_usage))
+    for run, running in groups:
+        if (task := running.task) is not None and not running.subtask_count:
+            worker = pool.workers[running.worker_id]
+            slot_count = min(pool.get_group(task.task_set).get_task_slot_count(task), worker.slot_count)
+            count = min(slot_count - running.attempt.slot_count, int(max_usage * weights[run]) - run.busy_slot_count)
+            if count > 0:
+                _release_slots(run, running, -count, pool)
+
+
 def release_idle_slots(groups: Sequence[tuple[JobRun, RunningAttempt]], pool: WorkerPool) -> None:
     """Free the slots that groups no longer need because their last merges have started."""
     for run, running in groups:
-        is_ending = running.task is not None and running.progress >= _MIN_ENDING_PROGRESS
-        count = running.attempt.slot_count - max(running.subtask_count, 1)
-        if is_ending and count > 0 and pool.workers[running.worker_id].free_slot_count >= 0:
-            _release_slots(run, running, count, pool)
+        if running.task is not None and 0 < running.subtask_count < running.attempt.slot_count:
+            _release_slots(run, running, running.attempt.slot_count - running.subtask_count, pool)
 
 
 def _release_slots(run: JobRun, running: RunningAttempt, count: int, pool: WorkerPool) -> None:
+    """A negative count reserves slots."""
     running.attempt = replace(running.attempt, slot_count=running.attempt.slot_count - count)
     run.busy_slot_count -= count
     (worker := pool.workers[running.worker_id]).busy_slot_count -= count
