@@ -2,6 +2,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import duckdb
+import psutil
 import pyarrow.parquet as pq
 import pytest
 
@@ -12,6 +13,8 @@ from partita.model.errors import IntegrityError, IntermediateFileError, Unreadab
 from partita.model.plan import KeyRange
 from partita.model.task import CompactionTask, OutputFile
 from partita.scheduler.graph.checks import check_output_schema
+from partita.storage.close_pacing import CloseBudget, DeferredCloser
+from tests.support.cluster import wait_until
 from tests.support.tasks import build_plan, create_context, write_output_file
 
 NESTED_ROWS = "SELECT range AS id, 'label' || id // 700 AS label, [{{'x': id / 2}}] AS items FROM range({}, {})"
@@ -82,6 +85,17 @@ def test_damaged_file_is_named(context: TaskContext, damage: str) -> None:
     with pytest.raises(UnreadableFileError if damage == "missing" else IntermediateFileError) as raised:
         compact_files(context, files)
     assert raised.value.path == files[1].path
+
+
+def test_files_beyond_the_close_budget_stay_open_on_moosefs(context: TaskContext, monkeypatch) -> None:
+    files = write_files(context, ["SELECT 1 AS x"] * 5)
+    monkeypatch.setattr("partita.storage.close_pacing.is_on_moosefs", lambda _: True)
+    monkeypatch.setattr("partita.storage.close_pacing._task_closer", DeferredCloser(CloseBudget(2)))
+    compact_files(context, files)
+    open_paths = {file.path for file in psutil.Process().open_files()}
+    assert [str(context.job_directory / file.path) in open_paths for file in files] == [False] * 2 + [True] * 3
+    monkeypatch.setattr("partita.storage.close_pacing.REPORT_INTERVAL_SECONDS", 0)
+    wait_until(lambda: not any(str(context.job_directory) in f.path for f in psutil.Process().open_files()), "closes")
 
 
 def test_thrift_field_with_a_distant_id() -> None:

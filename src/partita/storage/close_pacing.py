@@ -12,6 +12,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from pathlib import Path
 
 from partita.files.posix.file_systems import is_fuse_directory, is_moosefs_device
 from partita.storage.interface import Item, Result
@@ -73,6 +74,14 @@ class DeferredCloser:
 
 
 deferred_closer = DeferredCloser(CloseBudget())
+_task_closer = DeferredCloser(CloseBudget(max(MAX_CLOSE_COUNT // len(os.sched_getaffinity(0)), 1)))
+"""By default, a worker has one executor for each core, and they share its mount."""
+
+
+def defer_task_close(job_directory: Path, path: str, descriptor: int) -> None:
+    """May keep a duplicate of the read-only descriptor of a task's file open."""
+    if is_on_moosefs(str(job_directory.parent)):
+        _task_closer.close_file(str(job_directory / path), os.dup(descriptor))
 
 
 @functools.lru_cache(maxsize=64)

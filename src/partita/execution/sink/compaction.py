@@ -22,6 +22,7 @@ from partita.model.errors import IntegrityError
 from partita.model.file_names import PARQUET_EXTENSION
 from partita.model.plan import KeyRange
 from partita.model.task import OutputFile
+from partita.storage.close_pacing import defer_task_close
 
 _READ_BYTES = 4 << 20
 
@@ -129,4 +130,5 @@ def _read_pages(source: _OpenFile, output_checksum: xxhash.xxh3_64, context: Tas
         checksum.update(source.footer.content)
         if checksum.hexdigest() != source.file.checksum:
             raise CorruptDataError("its checksum does not match")
+        defer_task_close(context.job_directory, source.file.path, source.stream.fileno())
     source.copied_checksums.append(checksum.hexdigest())

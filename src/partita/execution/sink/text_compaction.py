@@ -13,6 +13,7 @@ from partita.execution.sink.sink import FileRequest, create_output_files
 from partita.execution.sink.text_encoder import TextAssembler
 from partita.model.plan import KeyRange
 from partita.model.task import OutputFile
+from partita.storage.close_pacing import defer_task_close
 
 _READ_BYTES = 4 << 20
 
@@ -62,3 +63,4 @@ def _read_blocks(file: OutputFile, context: TaskContext) -> Iterator[bytes]:
             yield block
         if checksum.hexdigest() != file.checksum:
             raise CorruptDataError("its checksum does not match")
+        defer_task_close(context.job_directory, file.path, stream.fileno())
