@@ -142,8 +142,9 @@ class MooseFs:
             "TOPOLOGY_FILENAME": "/dev/null",
             "CHANGELOG_SAVE_MODE": 2 if self.is_durable else 1,
             "ATIME_MODE": 4,
-            # No new chunk goes to a server with three times the mean load, so a repeated write avoids a slow one.
+            # No new chunk goes to a server with twice the mean load, so a repeated write avoids a slow one.
             "CS_HEAVY_LOAD_THRESHOLD": 4,
+            "CS_HEAVY_LOAD_RATIO_THRESHOLD": 2,
             "CS_HEAVY_LOAD_GRACE_PERIOD": 3,
             # With the defaults, deleted data occupies the chunkservers for many minutes.
             "CHUNKS_LOOP_MIN_TIME": 60,
