@@ -53,7 +53,7 @@ query again as if no filter or join removed a row. It stores that *fallback* in 
 `explain` notes the limit.
 
 The driver switches once the exchange's committed tasks exceed the limit, provided that its projected size costs more than
-the fallback's additional reads and the task time spent so far (`scheduler/fallback.py`).
+the fallback's additional reads and the work done so far, whose waits for storage count by their bytes (`scheduler/fallback.py`).
 
 - The switch is an adaptive record, so a later driver or `resume` continues with the fallback. A job switches at most once.
 - The job keeps its id, listings, snapshot, clock, random seed and published retained runs. All other stages start again.

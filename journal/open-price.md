@@ -44,6 +44,8 @@ The synthetic tasks hardly wait, so the planner priced fast storage. On real dis
 
 ## Measuring the storage
 
+On a durable MooseFS, [the driver's own measurement](first-opens.md) has replaced the rate and the latency below.
+
 [On 400 machines](time-breakdown.md), 10 GB of keys took 39.5 s in five serial stages. The same work needs about 550 CPU seconds. The causes, from the code and the traces:
 
 - The rate of opens and the latency of a stage (0.8 s) were constants. A stage with almost no work took 3.5 s there.

@@ -2,6 +2,7 @@
 
 import re
 from itertools import count
+from types import SimpleNamespace
 
 import duckdb
 import pytest
@@ -92,6 +93,20 @@ def test_plan_stays_if_its_estimate_holds_or_a_switch_loses_more(
     job = submit_query(cluster, view_sql, QUERIES["exchanged text"].format(condition=condition), tmp_path)
     assert job.store.read_plan().fallback is not None
     assert cluster.run_job(job).fallback_reason is None
+
+
+def test_slow_storage_does_not_prevent_the_switch(view_sql, tmp_path, monkeypatch):
+    clock = SimpleNamespace(monotonic=count(step=10.0).__next__, process_time=float)
+    monkeypatch.setattr("partita.scheduler.fallback._EXCHANGED_BYTES_PER_SECOND", 100 << 20)
+    monkeypatch.setattr("partita.execution.runner.time", clock)
+    cluster, query = (
+        InProcessCluster(tmp_path / "storage"),
+        QUERIES["exchanged text"].format(condition="language = 'en'"),
+    )
+    assert (
+        "instead of the estimated" in cluster.run_job(submit_query(cluster, view_sql, query, tmp_path)).fallback_reason
+    )
+    check_output(view_sql, query, tmp_path)
 
 
 def test_sharded_job_switches_plans_whatever_time_it_loses(view_sql, tmp_path, monkeypatch):

@@ -103,6 +103,13 @@ def test_task_reads_several_buckets(tmp_path, changes_per_second, expected_count
     assert cluster.get_stage("stage1").task_count == expected_count
 
 
+@pytest.mark.parametrize(("min_paced_task_count", "expected_count"), [(8, 8), (9, 40)])
+def test_paced_fetch_has_one_wave(tmp_path, min_paced_task_count, expected_count):
+    cluster = start_cluster(tmp_path, replace(SMALL_CONFIG, min_paced_task_count=min_paced_task_count), worker_count=4)
+    cluster.submit_job(plans.build_fetch_plan(), file_count=256)
+    assert cluster.run_to_commit().stages[-1].task_count == expected_count
+
+
 @pytest.mark.parametrize(("total_bytes", "expected_count"), [(1e8, 25), (1e10, 200), (4e11, 800)])
 def test_short_stage_gets_fewer_tasks_than_slots(total_bytes, expected_count):
     assert limit_wave_size(total_bytes, 800, PRICED_CONFIG) == expected_count

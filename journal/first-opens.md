@@ -1,0 +1,60 @@
+# Layouts for a master that syncs each first open
+
+## Problem
+
+A durable MooseFS master fsyncs each change serially, at 450 to 900 a second, and the first open of a file on each mount is one. On 400 workers of 2 cores
+the main job's last stage started after 72.7 s, against 26.6 s without those settings. The causes:
+
+- The rate of opens came from the waits of the snapshot tasks, and so from the master's worst seconds. The pages' scan got 27 tasks of 20 s, and equal jobs got different counts.
+- Each page file was opened on three machines: for its snapshot, its scan and its fetch.
+- Every reader of an exchange had a machine of its own, and the merges of both retained runs repeated the readers' opens at the same time.
+- `--buckets 8000` meant 8,000 tasks, whatever each cost the master.
+
+## Decisions
+
+| Question | Options | Why |
+|---|---|---|
+| The rate | **The driver times `utime` against `statfs` at its start**; the snapshot's waits; a constant for the durable setting | The first job already has it, and a master with fast fsync keeps its ordinary layouts. The difference was 0.65 to 1.05 ms locally, where a burst of first opens ran at 875 to 1,336 a second, and 1.15 ms on a small cluster. It is rounded to 12,000 over a power of two, and is at least 375. |
+| The scan's machine | **That of the snapshot task of its middle file**; cuts that are aligned with the snapshot's | Only a preference, so nothing is stored. Aligned cuts would save about 500 more changes, and were not built. The snapshot has twice its former tasks, so that their machines have enough slots. |
+| The readers' machines | **Filled one after another** | Two readers on a machine share all first opens. The price assumes two, also for larger machines, because groups share none. |
+| The run merges | Beside the readers; after the fetch; **on the readers' machines, as those end** | There they open nothing new. After the fetch they [ended last](open-price.md#the-deferred-run-is-removed). |
+| Two scans of one join | Each priced alone; **each for its share of the duration** | The blocklist's scan need not end before the pages', and each of its files costs every reader an open. |
+| `--buckets` | A task for each; **ordinary task sizes** | A bucketed output, and a stage with Python functions, keep a task for each. |
+| 400 scan tasks, on the machines of the fetch | Not built | It would save the fetch's 3,200 opens. By arithmetic, 300 more files and the merge level that they need cost more. |
+
+## Results
+
+`benchmarks.full_scale --scenarios durable-master --processes 1`: the real scheduler, synthetic workers, and a master of 700 changes a second that knows each worker's
+opened files. **These are a model's figures**, from one run each, before and after these decisions, and without [bundles](#bundles). A task in the model opens all files before it computes.
+
+| 400 workers of 2 slots, first night of a table | Tasks before | Changes before | Tasks after | Changes after | By |
+|---|---|---|---|---|---|
+| Snapshots | 44 | 4,044 | 87 | 4,087 | |
+| Scan of the pages | 197 | 4,903 | 98 | 1,264 | The price; the snapshot's machine |
+| Scan of the blocklist | 54 | 1,268 | 18 | 470 | Its share of the duration |
+| Prefetch | | 3,293 | | 3,315 | |
+| Deduplication | 37 | 9,583 | 50 | 3,300 | Half the files, and half the machines |
+| Run merges | 49 | 6,327 | 98 | 784 | The readers' machines |
+| Merge of the positions | 70 | 1,855 | 60 | 1,230 | |
+| Fetch | 847 | 7,698 | 850 | 7,839 | |
+
+| Case | Changes, thousands | Start of the last stage, s | Its end, s |
+|---|---|---|---|
+| That job | 39.0; 22.3 | 59; 30 | 75; 48 |
+| Its refresh | 12.7; 10.7 | 22; 18 | 28; 24 |
+| Five plain jobs on different inputs | 108; 83 | 94; 70 | 183; 148 |
+| Whole rows, `--buckets 8000` | 171; 56 | 170; 91 | 342; 146 |
+
+Without the changes of placement, the new price alone gave no gain over a snapshot that happened to measure the same rate: both chose 98, 42 and 51 tasks for a larger blocklist.
+
+## Bundles
+
+`mfsappendchunks` lets one file share the chunks of a stage's exchange files, which turns P × C changes into about P + C. A version in which the driver appended
+was written and dropped untested: an append takes about ten serial round trips (36 ms at 3 ms), so the driver would need eight bundles, and the last files would miss them.
+The price of a read from a bundle is that of an open without a change.
+
+## What stands in the way
+
+- The snapshot and the fetch each open every page file: 7,200 changes, or 10 s of this master.
+- The rate is fixed for a driver's life. One that starts beside a saturated master plans for 375 a second, and a rate near a rounding boundary can differ between drivers.
+- Only MooseFS is timed. On other file systems the [snapshot's waits](open-price.md#measuring-the-storage) still decide, and still vary.
