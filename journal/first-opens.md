@@ -41,7 +41,7 @@ opened files. **These are a model's figures**, from one run each, before and aft
 | Case | Changes, thousands | Start of the last stage, s | Its end, s |
 |---|---|---|---|
 | That job | 39.0; 22.3 | 59; 30 | 75; 48 |
-| Its refresh | 12.7; 10.7 | 22; 18 | 28; 24 |
+| Its refresh | 12.9; 10.7 | 22; 18 | 28; 24 |
 | Five plain jobs on different inputs | 108; 83 | 94; 70 | 183; 148 |
 | Whole rows, `--buckets 8000` | 171; 56 | 170; 91 | 342; 146 |
 

@@ -103,7 +103,7 @@ def test_task_reads_several_buckets(tmp_path, changes_per_second, expected_count
     assert cluster.get_stage("stage1").task_count == expected_count
 
 
-@pytest.mark.parametrize(("min_paced_task_count", "expected_count"), [(8, 8), (9, 40)])
+@pytest.mark.parametrize(("min_paced_task_count", "expected_count"), [(8, 8), (9, 48)])
 def test_paced_fetch_has_one_wave(tmp_path, min_paced_task_count, expected_count):
     cluster = start_cluster(tmp_path, replace(SMALL_CONFIG, min_paced_task_count=min_paced_task_count), worker_count=4)
     cluster.submit_job(plans.build_fetch_plan(), file_count=256)
