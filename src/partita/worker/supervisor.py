@@ -29,6 +29,7 @@ from partita.control.messages import (
     PrefetchOrder,
     PrefixOrder,
     RecallOrder,
+    RemovalOrder,
     SchedulerHello,
     StartOrder,
     StopOrder,
@@ -57,6 +58,7 @@ from partita.worker.launcher import ExecutorLauncher
 from partita.worker.lease import Lease
 from partita.worker.resource_units import ResourceUnits
 from partita.worker.storage_monitor import StorageMonitor
+from partita.worker.trash_remover import TrashRemover
 
 _EPOCH_POLL_SECONDS = 5.0
 """While the driver answers. At 1,000 workers this is the metadata service's idle load."""
@@ -124,6 +126,7 @@ class Supervisor:
         self._pool.release_slot = self._queue.release_slot
         self._pool.resource_units = resource_units or ResourceUnits({})
         self._monitor = StorageMonitor(storage_directory, storage_identity)
+        self._trash_remover = TrashRemover(self._monitor.storage)
         self._lease = Lease()
         self._links = {0: _Link(0)}
         """By scheduler index. That of the lease always exists."""
@@ -390,6 +393,8 @@ class Supervisor:
                 self._pool.start_prefetch(message)
             elif isinstance(message, ClearCacheOrder):
                 self._pool.clear_read_cache()
+            elif isinstance(message, RemovalOrder):
+                self._trash_remover.start_removal(message)
             elif isinstance(message, RecallOrder):
                 self._return_assignments(message.attempt_ids)
             elif isinstance(message, MoveOrder) and link is self._link:
