@@ -31,7 +31,7 @@ from partita.files.posix.file_systems import is_network_mounted, is_on_network_m
 from partita.model.errors import StorageUnavailableError
 from partita.scheduler.config import apply_change_seconds, build_config
 from partita.storage.cluster import find_latest_epoch_number
-from partita.storage.moosefs import check_durability, measure_change_seconds
+from partita.storage.moosefs import can_append_chunks, check_durability, measure_change_seconds
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import record_mount_point
 from partita.storage.posix import PosixStorage
@@ -42,6 +42,7 @@ _READ_BUFFER_BYTES = 128 << 10
 _SHUTDOWN_SECONDS = 10.0
 """How long a stopping driver lets storage commands, such as the cleanup of a finished job, complete."""
 
+_MIN_BUNDLED_TASK_COUNT = 16
 _logger = logging.getLogger(__name__)
 
 
@@ -100,6 +101,8 @@ class DriverNode:
         config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))
         change_seconds = await retry_storage_call(measure_change_seconds, self._storage)
         config = apply_change_seconds(replace(config, max_state_bytes=self._max_state_bytes), change_seconds)
+        if change_seconds is not None and await run_in_thread(can_append_chunks, self._storage):
+            config = replace(config, min_bundled_task_count=_MIN_BUNDLED_TASK_COUNT)
         while True:
             epoch = await self._election.wait_until_active()
             _logger.info(

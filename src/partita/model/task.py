@@ -174,7 +174,14 @@ class PackedSplits(Record, frozen=True):
             first_key += file.row_groups.count
 
 
-class ExchangeFile(Record, frozen=True, array_like=True):
+class BundleEntry(Record, frozen=True, array_like=True):
+    """Where another file of the job directory repeats the bytes of an exchange file."""
+
+    path: str
+    offset: int
+
+
+class ExchangeFile(Record, frozen=True, omit_defaults=True, array_like=True):
     """One producer's rows, sorted by routing key, with a block index inside the file."""
 
     path: str
@@ -186,6 +193,7 @@ class ExchangeFile(Record, frozen=True, array_like=True):
     """Contains the routing keys of all rows."""
     position_map: MapReference | None = None
     """For a file of a retained run. row_count then includes the rows that readers mask."""
+    bundle_entry: BundleEntry | None = None
 
 
 class OutputFile(Record, frozen=True, omit_defaults=True, array_like=True):
@@ -294,6 +302,8 @@ class QueryTask(Record, frozen=True, tag="query"):
     """Without a request, the attempt commits a prefix of about this share of its input."""
     row_part: tuple[int, int] = (0, 1)
     """The index of the part of the rows that the stage's part filter keeps, and the number of parts."""
+    bundle_path: str = ""
+    """If set, the attempt appends its first exchange file to this bundle."""
 
     def unpack_splits(self) -> "QueryTask":
         """Spares each later use of file_splits the decoding."""

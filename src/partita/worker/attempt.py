@@ -15,6 +15,7 @@ import duckdb
 import msgspec
 
 from partita.execution.context import TaskContext
+from partita.execution.exchange.bundle import append_to_bundle
 from partita.execution.exchange.group_result import combine_results
 from partita.execution.runner import execute_task
 from partita.execution.scan.late_writes import CheckBacklog
@@ -178,6 +179,10 @@ class AttemptRunner:
                 result = run_and_upload(run_task, task, plan.sink, request.assignment.attempt.submission_id, context)
             else:
                 result = run_task()
+            if isinstance(task, QueryTask) and task.bundle_path and result.exchange_file:
+                with context.report_syncing():
+                    file = append_to_bundle(result.exchange_file, task.bundle_path, context)
+                result = msgspec.structs.replace(result, exchange_file=file)
             call_counts = call_state.check_error_limits(
                 function
                 for function in plan.functions

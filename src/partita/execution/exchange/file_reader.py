@@ -3,13 +3,14 @@
 import os
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
 
 from partita.execution.direct_io import allocate_pages, read_pages
+from partita.execution.exchange.bundle import BundleReader
 from partita.execution.exchange.format import (
     INDEX_ENTRY,
     BlockIndex,
@@ -24,6 +25,7 @@ from partita.execution.read_errors import track_read, translate_read_errors
 from partita.files.interface import PAGE_BYTES
 from partita.files.posix.direct_io import bypass_page_cache
 from partita.model import thresholds
+from partita.model.errors import IntermediateFileError
 from partita.model.plan import ALL_KEYS, KeyRange
 from partita.model.position_map import PositionMap
 from partita.model.task import ExchangeFile
@@ -36,6 +38,8 @@ class FileTail:
     index: BlockIndex
     content: pa.Buffer | None
     """The whole file, if it is small."""
+    has_valid_entry: bool
+    """False if the file's bundle has another index."""
 
     @property
     def size_bytes(self) -> int:
@@ -53,6 +57,7 @@ class ExchangeFileReader:
         self.open_count = 0
         self.directory_descriptor: int | None = None
         """Set before the first read. On a network mount, each component of a path costs a round trip."""
+        self.bundles: BundleReader | None = None
         self.position_map: PositionMap | None = None
         """Set before the first read, if the file refers to one."""
         self._can_stay_open = can_stay_open
@@ -60,7 +65,7 @@ class ExchangeFileReader:
         self._key_range = key_range
         self._descriptor: int | None = None
         self._content: pa.Buffer | None = None
-        self._should_bypass_cache = False
+        self._should_bypass_cache = self._is_direct = False
         self._lock = threading.Lock()
 
     @property
@@ -68,6 +73,13 @@ class ExchangeFileReader:
         return self._content is not None
 
     def read_tail(self) -> FileTail:
+        if self.bundles and self.file.bundle_entry:
+            with suppress(IntermediateFileError):  # Another bundle may have taken the name.
+                return self._read_tail()
+            self.bundles = None
+        return self._read_tail()
+
+    def _read_tail(self) -> FileTail:
         size_bytes = self.file.size_bytes
         with translate_read_errors(self.file.path):
             tail = self._read_range(
@@ -80,9 +92,10 @@ class ExchangeFileReader:
             if index_bytes > tail.size:
                 tail = self._read_range(size_bytes - index_bytes, size_bytes)
             index = decode_index(memoryview(tail)[-index_bytes:], self.file.checksum)
-        return FileTail(index, tail if tail.size == size_bytes else None)
+        return FileTail(index, tail if tail.size == size_bytes else None, self.bundles is not None)
 
     def set_tail(self, tail: FileTail) -> None:
+        self.bundles = self.bundles if tail.has_valid_entry else None
         self.blocks = select_blocks(tail.index, self._key_range).copy()
         self._content = tail.content
         if self.is_in_memory:
@@ -134,10 +147,11 @@ class ExchangeFileReader:
             if self._descriptor is None:
                 self._descriptor = os.open(self.file.path, os.O_RDONLY, dir_fd=self.directory_descriptor)
                 self.open_count += 1
+                self._is_direct = False
                 # MooseFS would otherwise read 2 MiB ahead of each extent.
                 os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_RANDOM)
-            if self._should_bypass_cache:
-                self._should_bypass_cache = False
+            if self._should_bypass_cache and not self._is_direct:
+                self._is_direct = True
                 bypass_page_cache(self._descriptor)
             self._running_read_count += 1
         try:
@@ -150,8 +164,13 @@ class ExchangeFileReader:
 
     def _read_range(self, start: int, end: int, buffer: pa.Buffer | None = None) -> pa.Buffer:
         path = self.file.path
-        with translate_read_errors(path, (start, end)), track_read(path, (start, end)), self._open_file() as descriptor:
-            content = read_pages(descriptor, start, end, buffer)
+        with translate_read_errors(path, (start, end)), track_read(path, (start, end)):
+            content = None
+            if self.bundles and (entry := self.file.bundle_entry):
+                content = self.bundles.read_range(entry, start, end, buffer, self._should_bypass_cache)
+            if content is None:
+                with self._open_file() as descriptor:
+                    content = read_pages(descriptor, start, end, buffer)
             if content.size < end - start:
                 raise CorruptDataError(f"it is shorter than the manifest's {self.file.size_bytes} bytes")
         self.read_bytes += content.size

@@ -14,6 +14,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from partita.execution.context import TaskContext
+from partita.execution.exchange.bundle import BundleReader
 from partita.execution.exchange.file_reader import ExchangeFileReader, FileTail, select_blocks
 from partita.execution.exchange.format import INDEX_ENTRY, BlockIndex
 from partita.execution.exchange.retained_rows import MapCache
@@ -77,6 +78,7 @@ class ExchangeReader:
         self.schema = schema
         self._directory = context.job_directory
         self._directory_descriptor: int | None = None
+        self._bundles: BundleReader | None = None
         self._prefetch_bytes = context.budget.prefetch_bytes
         self._counters = context.counters
         self._cache = cache or TailCache()
@@ -107,6 +109,9 @@ class ExchangeReader:
             self._counters.shuffle_read_bytes += file.read_bytes
             self._counters.files_opened += file.open_count
             file.close()
+        if self._bundles:
+            self._counters.files_opened += self._bundles.open_count
+            self._bundles.close()
         descriptor, self._directory_descriptor = self._directory_descriptor, None
         if descriptor is not None:
             os.close(descriptor)
@@ -188,8 +193,9 @@ class ExchangeReader:
     def _load_indexes(self) -> None:
         with translate_read_errors(self._files[0].file.path):
             self._directory_descriptor = os.open(self._directory, os.O_PATH | os.O_DIRECTORY)
+        self._bundles = BundleReader(self._directory_descriptor)
         for file in self._files:
-            file.directory_descriptor = self._directory_descriptor
+            file.directory_descriptor, file.bundles = self._directory_descriptor, self._bundles
             if (reference := file.file.position_map) is not None:
                 file.position_map = self._cache.maps.load_map(reference, self._directory_descriptor, self._counters)
         # Tasks start at different files, which spreads their reads over the servers and finds lost files sooner.

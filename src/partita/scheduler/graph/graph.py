@@ -313,7 +313,9 @@ class JobGraph:
                 is_unneeded = task_set.is_consumed(2) and not any(map(self._may_repeat, task_set.consumer_sets))
                 if has_files and task_set.file_state == "present" and is_unneeded:
                     task_set.file_state = "deleted"
-                    paths += [file.path for result in results for file in result.exchange_files]
+                    files = [file for result in results for file in result.exchange_files]
+                    paths += sorted({file.bundle_entry.path for file in files if file.bundle_entry})
+                    paths += [file.path for file in files]
         return paths
 
     def find_retained_stage(self, task_set: TaskSet) -> topology.RetainedStage | None:

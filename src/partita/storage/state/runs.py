@@ -84,6 +84,8 @@ def publish_run(
 
     An earlier run of results stays valid.
     """
+    exchange_files = tuple(msgspec.structs.replace(file, bundle_entry=None) for file in manifest.exchange_files)
+    manifest = msgspec.structs.replace(manifest, exchange_files=exchange_files)
     state, content = StateStore(store.storage), frame_payload(msgspec.msgpack.encode(manifest))
     prefix = f"{_format_key(fingerprint)}{store.submission_id}-{producer_name}."
     key = prefix + xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode((manifest.covered_files, manifest.exchange_files)))
