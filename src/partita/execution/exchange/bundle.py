@@ -9,6 +9,7 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
+from pathlib import Path
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -18,13 +19,14 @@ from partita.execution.direct_io import read_pages
 from partita.execution.exchange.format import CorruptDataError, decode_index, get_index_size
 from partita.execution.moosefs_checksums import CHUNK_BYTES
 from partita.files.posix.direct_io import bypass_page_cache
-from partita.files.posix.revalidation import revalidate_descriptor
 from partita.model import thresholds
 from partita.model.task import BundleEntry, ExchangeFile
 from partita.storage.moosefs import APPEND_PROGRAM
 
 _TIMEOUT_SECONDS = 3
 """Of the append, and of the search for its offset."""
+_MAX_SEARCH_COUNT = 3
+"""A late reply to another process can leave the mount with an earlier size of the bundle, until the next open."""
 _SEARCH_THREAD_COUNT = 3
 """A read of another task's chunk can block, and then occupies one of the mount's ten threads."""
 
@@ -33,19 +35,13 @@ def append_to_bundle(file: ExchangeFile, bundle_path: str, context: TaskContext)
     """file must be fsynced. Returns it with its entry, or unchanged after any error."""
     path = context.job_directory / bundle_path
     with suppress(OSError, subprocess.SubprocessError):
-        descriptor = os.open(path, os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666 & ~context.umask)
-        try:
-            start_index = _count_chunks(os.fstat(descriptor).st_size)
-            command = (APPEND_PROGRAM, path, context.job_directory / file.path)
-            subprocess.run(command, capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)
-            revalidate_descriptor(descriptor)
-            last_index = _count_chunks(os.fstat(descriptor).st_size) - _count_chunks(file.size_bytes)
-            # The program does not report the offset. Few of the concurrent appends follow this one.
-            offsets = range(last_index * CHUNK_BYTES, start_index * CHUNK_BYTES - 1, -CHUNK_BYTES)
-            if (offset := _find_offset(descriptor, file, offsets)) is not None:
+        with open(os.open(path, os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666 & ~context.umask), "rb") as bundle:
+            start_index = _count_chunks(os.fstat(bundle.fileno()).st_size)
+        command = (APPEND_PROGRAM, path, context.job_directory / file.path)
+        subprocess.run(command, capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)
+        for _ in range(_MAX_SEARCH_COUNT):
+            if (offset := _find_offset(path, file, start_index)) is not None:
                 return replace(file, bundle_entry=BundleEntry(bundle_path, offset))
-        finally:
-            os.close(descriptor)
     return file
 
 
@@ -95,9 +91,12 @@ def _count_chunks(size_bytes: int) -> int:
     return -(-size_bytes // CHUNK_BYTES)
 
 
-def _find_offset(descriptor: int, file: ExchangeFile, offsets: range) -> int | None:
-    """Returns one at which the bundle has the file's index. Raises TimeoutError."""
-    bypass_page_cache(descriptor := os.dup(descriptor))
+def _find_offset(path: Path, file: ExchangeFile, start_index: int) -> int | None:
+    """The program reports no offset, so this looks for the file's index from the bundle's end down to start_index.
+
+    Raises OSError, which includes TimeoutError.
+    """
+    bypass_page_cache(descriptor := os.open(path, os.O_RDONLY))
     pool = ThreadPoolExecutor(_SEARCH_THREAD_COUNT)
 
     def close_after_reads() -> None:
@@ -105,6 +104,8 @@ def _find_offset(descriptor: int, file: ExchangeFile, offsets: range) -> int | N
         os.close(descriptor)
 
     try:
+        last_index = _count_chunks(os.fstat(descriptor).st_size) - _count_chunks(file.size_bytes)
+        offsets = (index * CHUNK_BYTES for index in range(last_index, start_index - 1, -1))
         reads = {pool.submit(_has_index, descriptor, file, offset): offset for offset in offsets}
         return next((reads[read] for read in as_completed(reads, _TIMEOUT_SECONDS) if read.result()), None)
     finally:
