@@ -129,6 +129,7 @@ present when it was decided.
 
 Among jobs of one priority, the one with the least estimated remaining work comes first, with those that share its reads.
 The others keep a quarter of their shares, and together at most those of 1.5 jobs. A share under one slot is given over time. A job without an estimate, such as a new one, keeps its whole share.
+On more than 256 slots, [all jobs keep their shares](idle-slots.md) once they have under 120 s of work left.
 
 A small job does not wait for a full cluster. While it has no slot and has used under 3 slot-seconds, it *borrows* one for
 each task of up to 64 MiB, under a `LIMIT`, or in a fetch of up to 10,000 rows. The task runs beside an attempt of equal or lower priority that has run for 0.5 s,

@@ -62,6 +62,13 @@ def test_shrunk_group_grows_back_up_to_its_share(group, other_count, has_ready_t
     assert group.worker.free_slot_count == SLOT_COUNT
 
 
+def test_group_whose_last_merges_were_stopped_grows_back(group) -> None:
+    group.running.subtask_count = SLOT_COUNT
+    shrink_groups([(group.run, group.running)], {group.run: 1, create_run(0, create_task(None, 99)): 64}, group.pool)
+    restore_groups([(group.run, group.running)], {group.run: 1, create_run(99): 1}, group.pool)
+    assert group.running.attempt.slot_count == SLOT_COUNT
+
+
 def test_group_does_not_grow_at_the_cost_of_a_waiting_job_with_fewer_slots(group) -> None:
     weights = {group.run: 1, create_run(0, create_task(None, 99)): 1, create_run(99): 1}
     for adjust_groups in (shrink_groups, restore_groups):

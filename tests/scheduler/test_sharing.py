@@ -2,11 +2,14 @@
 
 from collections import Counter
 from statistics import median
+from unittest import mock
 
 import pytest
 
 from partita.model.settings import JobSettings
 from partita.scheduler.commands import StopAttempt
+from partita.scheduler.dispatch import shares
+from partita.scheduler.reporting.remaining_time import RemainingWork
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import FakeCluster
 from tests.scheduler.test_prefixes import SlowCluster
@@ -49,6 +52,18 @@ def test_median_of_more_equal_jobs_than_slots_ends_early_and_every_job_advances(
         end_times |= {item.job_id: cluster.now - started_at for item in statuses if item.state == "committed"}
         assert len(end_times) < 20 or all(item.stages[1].committed_task_count > 1 for item in statuses)
     assert median(end_times.values()) <= 0.6 * max(end_times.values())
+
+
+@pytest.mark.parametrize(
+    ("slot_count", "seconds", "expected_weights"), [(640, 60, [1, 1]), (640, 600, [1.75, 0.25]), (64, 60, [1.75, 0.25])]
+)
+def test_jobs_get_equal_shares_near_the_end_on_a_large_cluster(monkeypatch, slot_count, seconds, expected_weights):
+    runs = [mock.Mock(weight=1, busy_slot_count=slot_count, used_slot_seconds=0) for _ in range(2)]
+    works = {run: RemainingWork({"stage0": slot_count * seconds + index}, True) for index, run in enumerate(runs)}
+    monkeypatch.setattr(shares, "estimate_remaining_work", lambda run, _: works[run])
+    job_shares = shares.JobShares(mock.Mock(list_peer_runs=lambda _: []))
+    job_shares.update_weights(runs, 0)
+    assert list(map(job_shares.get_weight, runs)) == expected_weights
 
 
 def abort_stopped_attempts(cluster: FakeCluster) -> None:

@@ -12,7 +12,7 @@ from partita.scheduler.commands import StartAttempt
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch import affinity, write_pacing
 from partita.scheduler.dispatch.borrowing import SlotLender
-from partita.scheduler.dispatch.group_slots import has_room, release_idle_slots, shrink_groups
+from partita.scheduler.dispatch.group_slots import has_room, release_idle_slots, restore_groups, shrink_groups
 from partita.scheduler.dispatch.preemption import preempt_attempts
 from partita.scheduler.dispatch.prefetching import Prefetcher
 from partita.scheduler.dispatch.queueing import MIN_SUSPECT_LOSS_COUNT, QueuePolicy, fits_any_slot
@@ -91,7 +91,9 @@ class Dispatcher:
             run.stragglers = [straggler for straggler in stragglers if self._can_duplicate(run, straggler)]
             groups += [(run, running) for task in tasks if task.spec.group for running in task.attempts]
         release_idle_slots(groups, context.pool)
-        shrink_groups(groups, {run: self._shares.get_weight(run) for run in runs}, context.pool)
+        weights = {run: self._shares.get_weight(run) for run in runs}
+        shrink_groups(groups, weights, context.pool)
+        restore_groups(groups, weights, context.pool)
 
     def fill_free_slots(self, runs: Sequence[JobRun]) -> bool:
         """Return False if the event's budget ran out first."""

@@ -39,6 +39,7 @@ def shrink_groups(
             if not is_due or released_count >= max_count or count >= running.attempt.slot_count:
                 break
             _release_slots(victim, running, count, pool)
+            running.subtask_count = 0  # A merge that is stopped must start again.
             released_count += 1
 
 

@@ -17,6 +17,10 @@ _MAX_BORROWER_RANK = 3
 _MIN_TASK_SECONDS = 1.0
 _MAX_FIRST_WAIT_SECONDS = 60.0
 """The same for a job that has used its whole share until it got an estimate."""
+_MAX_SMALL_CLUSTER_SLOT_COUNT = 256
+_MIN_ORDERED_SECONDS = 120.0
+"""Of all jobs' remaining work on a larger cluster. There dispatch_rate.py plans a stage for only its job's share of the
+slots, so the job that came last would run on a mostly idle cluster (journal/idle-slots.md)."""
 
 
 class JobShares:
@@ -50,6 +54,10 @@ class JobShares:
         for run in runs if len(runs) > 1 else ():
             if (work := estimate_remaining_work(run, now)) is not None:
                 estimates_by_weight.setdefault(run.weight, {})[run] = sum(work.slot_seconds.values())
+        slot_count = sum(run.busy_slot_count for run in runs)
+        slot_seconds = sum(sum(estimates.values()) for estimates in estimates_by_weight.values())
+        if slot_count > _MAX_SMALL_CLUSTER_SLOT_COUNT and slot_seconds < _MIN_ORDERED_SECONDS * slot_count:
+            estimates_by_weight.clear()
         self._update_excess(runs, now)
         ranked_runs, self._weights, self._penalties = self._weights.keys(), {}, {}
         for weight, estimates in estimates_by_weight.items():

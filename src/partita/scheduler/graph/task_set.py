@@ -48,7 +48,7 @@ class RunningAttempt:
     is_reported: bool = False
     """It has ended, and the driver is reading its record back."""
     subtask_count: int = 0
-    """Of a group: those that ran at the latest heartbeat."""
+    """Of a group: 0 until it has started all its merges, then those that ran at the latest heartbeat, at least 1."""
     is_stopping: bool = False
     prefix_requested_at: float | None = None
     is_preempted: bool = False
