@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import xxhash
@@ -16,6 +17,7 @@ from partita.execution.moosefs_checksums import CHUNK_BYTES
 from partita.execution.write_verifier import WriteVerifier
 from partita.files.posix.direct_io import bypass_page_cache
 from partita.files.posix.file_systems import is_moosefs_device
+from partita.storage.write_slots import hold_write_slot
 
 _FIRST_WRITE_BYTES = 2 * BUFFER_BYTES
 """Of an output file. Saturated storage starts early, and is still busy with these bytes when the chunk is complete."""
@@ -44,6 +46,7 @@ class DurableFileWriter(ExitStack):
         # No O_EXCL: the name is unique to the attempt, and a resent create may report EEXIST.
         self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o666 & ~umask)
         self.callback(os.close, self.descriptor)
+        self._hold_slot = partial(hold_write_slot, str(path.parent.parent), self.descriptor, is_appending=True)
         self.size_bytes = 0
         self._hash = xxhash.xxh3_64()
         self._resources = self.enter_context(ExitStack())  # They are returned after the threads have ended.
@@ -78,11 +81,12 @@ class DurableFileWriter(ExitStack):
             self._verifier.wait_for_read()
             fcntl.fcntl(self.descriptor, fcntl.F_SETFL, 0)  # O_DIRECT would reject the unaligned length.
         first_write_time = self._first_write_time or time.monotonic()
-        self._write_fully(self._buffer[0][: self.size_bytes % BUFFER_BYTES])
-        # MooseFS would report the last write's time later, and a job that reads the file would fail.
-        if self._is_output or self._has_future_time:
-            os.utime(self.descriptor)
-        os.fsync(self.descriptor)
+        with self._hold_slot():
+            self._write_fully(self._buffer[0][: self.size_bytes % BUFFER_BYTES])
+            # MooseFS would report the last write's time later, and a job that reads the file would fail.
+            if self._is_output or self._has_future_time:
+                os.utime(self.descriptor)
+            os.fsync(self.descriptor)
         if time.monotonic() - first_write_time >= trusted_seconds:
             self._verifier.verify_file(self._hash.hexdigest())
         self.close()
@@ -123,13 +127,14 @@ class DurableFileWriter(ExitStack):
         self._full_buffers = []
 
     def _write_buffers(self, buffers: list[_Buffer], sets_future_time: bool) -> None:
-        while buffers:
-            data, lease = buffers.pop(0)
-            self._write_fully(data)
-            lease.close()
-            if sets_future_time:  # Otherwise the master logs a new modification time for each second with a write.
-                os.utime(self.descriptor, (future_time := time.time() + _FUTURE_SECONDS, future_time))
-                sets_future_time = False
+        with self._hold_slot():
+            while buffers:
+                data, lease = buffers.pop(0)
+                self._write_fully(data)
+                lease.close()
+                if sets_future_time:  # Otherwise the master logs a new modification time for each second with a write.
+                    os.utime(self.descriptor, (future_time := time.time() + _FUTURE_SECONDS, future_time))
+                    sets_future_time = False
 
     def _write_fully(self, data: memoryview) -> None:
         remaining = data

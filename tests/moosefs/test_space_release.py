@@ -1,0 +1,124 @@
+"""A removal frees the space of an exchange file at once, and never changes a file that has another name."""
+
+import errno
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from partita.storage.cleanup import discard_directory, remove_entries
+from partita.storage.close_pacing import CloseBudget
+from partita.storage.mount import initialize_storage
+from partita.storage.space_release import MIN_TRUNCATED_BYTES
+from tests.support.cluster import wait_until
+from tests.support.intercepted_storage import intercept_once, run_before
+from tools.moosefs import MooseFs, get_skip_reason, run_local_moosefs
+
+CONTENT = b"x" * MIN_TRUNCATED_BYTES
+pytestmark = pytest.mark.skipif(bool(get_skip_reason()), reason=get_skip_reason() or "")
+
+
+@pytest.fixture(scope="module")
+def mount_paths(tmp_path_factory):
+    with run_local_moosefs(tmp_path_factory.mktemp("moosefs"), mount_count=2, has_client_caches=True) as (_, paths):
+        yield paths
+
+
+@pytest.fixture
+def storage(mount_paths, tmp_path):
+    storage = initialize_storage(mount_paths[0] / tmp_path.name)
+    storage.create_directory("work-job")
+    return storage
+
+
+@pytest.fixture
+def other_root(mount_paths, tmp_path):
+    """The storage directory on another machine."""
+    return mount_paths[1] / tmp_path.name
+
+
+def read_sizes_after_removal(storage, names):
+    """Returns the sizes that a process sees which opened the files before their removal."""
+    for name in names:
+        storage.write_file(f"work-job/{name}", CONTENT)
+    descriptors = [os.open(storage.resolve_path(f"work-job/{name}"), os.O_RDONLY) for name in names]
+    assert discard_directory(storage, "work-job") == len(names)
+    sizes = [len(os.read(descriptor, len(CONTENT))) for descriptor in descriptors]
+    for descriptor in descriptors:
+        os.close(descriptor)
+    return sizes
+
+
+def test_only_an_exchange_file_is_truncated(storage):
+    assert read_sizes_after_removal(storage, ["0.exchange", "_0.part"]) == [0, len(CONTENT)]
+
+
+def test_process_opens_a_bounded_number_of_files_for_truncation(storage, monkeypatch):
+    monkeypatch.setattr("partita.storage.posix.truncation_budget", CloseBudget(2))
+    sizes = read_sizes_after_removal(storage, [f"{index}.exchange" for index in range(3)])
+    assert sorted(sizes) == [0, 0, len(CONTENT)]
+
+
+def test_file_that_another_mount_links_during_the_removal_stays_whole(storage, other_root):
+    storage.write_file("work-job/0.exchange", CONTENT)
+    link_file = run_before(lambda: os.link(other_root / "work-job/0.exchange", other_root / "retained"))
+    client = intercept_once(storage, "remove_file", "0.exchange", link_file)
+    assert remove_entries(client, "work-job", ["0.exchange"], is_intermediate=True) == 1
+    assert (other_root / "retained").read_bytes() == CONTENT
+
+
+def test_file_without_a_link_cannot_get_one_from_a_mount_with_a_cached_link_count(storage, other_root):
+    storage.write_file("work-job/0.exchange", CONTENT)
+    with (other_root / "work-job/0.exchange").open("rb") as file, storage._open("", os.O_PATH) as directory:
+        storage.discard_file("work-job/0.exchange")
+        with pytest.raises(FileNotFoundError):
+            os.link(f"/proc/self/fd/{file.fileno()}", other_root / "retained", src_dir_fd=directory)
+
+
+WRITER_PROGRAM = """
+import sys, threading, time
+from pathlib import Path
+from partita.execution.file_writer import DurableFileWriter
+from partita.storage.posix import PosixStorage
+
+path = Path(sys.argv[1])
+for index in range(6):
+    if sys.argv[2] == "task":
+        (writer := DurableFileWriter(Path(f"{path}-{index}"))).write(b"data")
+        threading.Thread(target=writer.finish).start()
+    else:
+        threading.Thread(target=PosixStorage(path.parents[1]).write_file, args=(f"{path}-{index}", b"data")).start()
+time.sleep(1)
+print(flush=True)
+"""
+
+
+def test_blocked_writes_of_several_processes_leave_a_full_mount_usable(tmp_path, monkeypatch):
+    (disk_directory := tmp_path / "moosefs/chunkserver0/disk").mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=500M", "tmpfs", disk_directory], check=True)
+    service, writers, pool = MooseFs(tmp_path / "moosefs"), [], ThreadPoolExecutor(1)
+    try:
+        storage = initialize_storage(service.start_local(chunkserver_count=1)[0] / "storage")
+        storage.write_file("scratch/old", b"data")
+        storage.write_file("scratch/block", b"0")
+        subprocess.run(["fallocate", "--length=250M", disk_directory / "other"], check=True)  # MooseFS leaves 256 MiB.
+        wait_until(lambda: not os.statvfs(storage.directory).f_bavail, "the master reports no space")
+        for index, kind in enumerate(["task", "task", "record", "record"]):
+            arguments = ["-c", WRITER_PROGRAM, f"{storage.directory}/scratch/{index}", kind]
+            writers.append(
+                subprocess.Popen([sys.executable, *arguments], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+            )
+        pool.submit(lambda: [writer.stdout.readline() for writer in writers]).result(60)
+        pool.submit(storage.discard_file, "scratch/old").result(30)
+        monkeypatch.setattr("partita.storage.write_slots._MAX_WAIT_SECONDS", 0)
+        assert pool.submit(storage.write_file, "scratch/new", b"data").exception(30).errno == errno.ENOSPC
+        pool.submit(storage.write_file, "scratch/block", b"1").result(30)
+    finally:
+        service.stop()
+        for writer in writers:
+            writer.kill()
+            writer.communicate()
+        pool.shutdown()
+        subprocess.run(["umount", "--lazy", disk_directory], check=True)
