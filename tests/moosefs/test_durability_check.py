@@ -3,10 +3,14 @@ import subprocess
 import sys
 from contextlib import contextmanager
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
-from partita.storage.moosefs import ACCEPTANCE_NAME
+from partita.files.posix.file_systems import is_moosefs_device
+from partita.model.errors import UsageError
+from partita.storage.moosefs import ACCEPTANCE_NAME, check_durability
+from partita.storage.posix import PosixStorage
 from tools.moosefs import MooseFs, get_skip_reason, wait_until
 
 
@@ -39,6 +43,26 @@ def test_servers_that_do_not_sync_need_the_acceptance(tmp_path):
         assert "HDD_FSYNC_BEFORE_CLOSE = 0" in run_partita(service, "doctor", "--storage", root / "storage").stdout
         (root / ACCEPTANCE_NAME).touch()
         assert run_partita(service, "run", root / "job.sql", "--slots", 1).returncode == 0
+
+
+def test_mount_with_its_own_fsname_is_checked(tmp_path, monkeypatch):
+    start_process = MooseFs._start_process
+
+    def start_with_fsname(service, name, command):
+        return start_process(service, name, [*command, *["-o", "fsname=lake"] * name.startswith("mount")])
+
+    def deny_reading(path):
+        raise PermissionError(path)
+
+    monkeypatch.setattr(MooseFs, "_start_process", start_with_fsname)
+    with start_service(tmp_path / "moosefs", is_durable=False) as (service, root):
+        (root / ACCEPTANCE_NAME).unlink()
+        result = run_partita(service, "run", root / "job.sql", "--slots", 1)
+        assert result.returncode == 2 and "CHANGELOG_SAVE_MODE = 1 instead of 2" in result.stderr, result.stderr
+        assert is_moosefs_device(root.stat().st_dev)
+        with monkeypatch.context() as context, pytest.raises(UsageError, match="fsname hides its master"):
+            context.setattr(Path, "read_text", deny_reading)  # As for any user but root.
+            check_durability(PosixStorage(root))
 
 
 def test_one_chunkserver_that_does_not_sync_is_named(tmp_path, monkeypatch):

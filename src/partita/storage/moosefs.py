@@ -41,9 +41,17 @@ _logger = logging.getLogger(__name__)
 def check_durability(storage: Storage) -> None:
     """Raises UsageError if storage is on such a MooseFS. A server that does not answer reports nothing."""
     directory = Path(storage.get_real_path(""))
-    master = _find_master(directory)
-    if master is None or any((parent / ACCEPTANCE_NAME).exists() for parent in (directory, *directory.parents)):
+    mount = find_mount(directory, read_mount_table())
+    if mount is None or not mount.is_moosefs():
         return
+    if any((parent / ACCEPTANCE_NAME).exists() for parent in (directory, *directory.parents)):
+        return
+    if (master := _find_master(directory)) is None:
+        raise UsageError(
+            f"cannot check that the MooseFS at {mount.mount_point} syncs its writes, because the option fsname hides "
+            f"its master from this user. Mount it without that option, or create the file {ACCEPTANCE_NAME} in the "
+            "root of the mount to skip the check."
+        )
     with ThreadPoolExecutor(_MAX_THREAD_COUNT) as pool:
         checks = [pool.submit(_check_setting, "master", master, "CHANGELOG_SAVE_MODE", "2")]
         for address in _list_chunkservers(master):
@@ -93,11 +101,18 @@ def can_append_chunks(storage: Storage) -> bool:
 
 
 def _find_master(directory: Path) -> _Address | None:
-    """mfsmount names its file system HOST:PORT[/SUBDIRECTORY], with the prefix mfs# or the subtype mfs."""
+    """A mount with its own fsname names the master only in its virtual file .params, which only root can read."""
     mount = find_mount(directory, read_mount_table())
-    if mount is None or not (mount.source.startswith("mfs#") or mount.file_system == "fuse.mfs"):
+    if mount is None or not mount.is_moosefs():
         return None
     host, _, port = mount.source.removeprefix("mfs#").partition("/")[0].rpartition(":")
+    if not (mount.has_moosefs_name and port.isdigit()):
+        try:
+            lines = Path(mount.mount_point, ".params").read_text().splitlines()
+        except (FileNotFoundError, PermissionError):
+            return None
+        parameters = dict(line.partition(": ")[::2] for line in lines)
+        host, port = parameters.get("mfsmaster", ""), parameters.get("mfsport", "")
     return (host, int(port)) if port.isdigit() else None
 
 
