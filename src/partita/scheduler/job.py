@@ -26,8 +26,9 @@ _MAX_EARLY_RECORDS_PER_EVENT = 256
 _MIN_PRUNED_QUEUE_DIVISOR = 16
 """A set's queue is rebuilt if more than this fraction of its tasks have adopted attempts."""
 _LARGE_JOB_FILE_COUNT = 50_000
+_MIN_COMMIT_SECONDS = 5.0
 _COMMIT_SECONDS_PER_FILE = 0.001
-"""For this long for each output file, only the job's own CommitJob publishes its intent. After that it may be hung."""
+"""For the sum of these times, only the job's own CommitJob publishes its intent. After that it may be hung."""
 
 
 class Job:
@@ -285,7 +286,7 @@ class Job:
             run.fail(JobError(message))
             return
         run.phase, output_files = "committing", graph.compaction_set.get_result().output_files
-        self._commit_deadline = self._context.now + _COMMIT_SECONDS_PER_FILE * len(output_files)
+        self._commit_deadline = self._context.now + _MIN_COMMIT_SECONDS + _COMMIT_SECONDS_PER_FILE * len(output_files)
         command = commands.CommitJob(
             self.job_id,
             history,

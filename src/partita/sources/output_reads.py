@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterable, Sequence
 
 from partita.files.posix.identity import DirectoryIdentifier, read_inode_number
+from partita.files.posix.metadata import map_entries
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.job import OUTPUT_MANIFEST_NAME, OutputManifest
 from partita.model.plan import InputFile
@@ -17,7 +18,8 @@ def select_output_directories(directories: Iterable[str], output_path: str) -> s
     """Returns those that are the output or lie below it."""
     identifier = DirectoryIdentifier()
     identity = identifier.identify_path(output_path)
-    return {path for path in directories if identity in identifier.identify_ancestors(path or "/")}
+    results = map_entries(lambda path: identity in identifier.identify_ancestors(path or "/"), set(directories))
+    return {path for path, is_inside in results.items() if is_inside}
 
 
 @translate_storage_errors()

@@ -2,9 +2,10 @@
 
 import os
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Collection
 
 from partita.files.interface import ObjectMetadata
+from partita.files.posix.metadata import map_entries
 from partita.files.posix.versions import build_metadata
 
 
@@ -14,7 +15,7 @@ def read_clock(directory: str) -> ObjectMetadata:
         return build_metadata(status := os.stat(file.fileno()), status)
 
 
-def shares_clock(directories: Iterable[str], clock_directory: str) -> bool:
+def shares_clock(directories: Collection[str], clock_directory: str) -> bool:
     """Whether all directories are on the file system of clock_directory."""
     device = os.stat(clock_directory).st_dev
-    return all(os.stat(directory).st_dev == device for directory in directories)
+    return all(map_entries(lambda directory: os.stat(directory).st_dev == device, directories).values())

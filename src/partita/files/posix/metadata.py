@@ -3,11 +3,13 @@
 import itertools
 import os
 import stat
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from typing import TypeVar
 
 from partita.files.interface import ObjectMetadata
+from partita.files.parallel import run_parallel
 from partita.files.posix.directories import hold_listing
 from partita.files.posix.file_systems import is_on_network_mount
 from partita.files.posix.read_access import ReadAccess
@@ -16,6 +18,7 @@ from partita.files.posix.revalidation import revalidate_entry, revalidate_path
 from partita.files.posix.versions import build_metadata
 from partita.model.plan import Credentials
 
+_Result = TypeVar("_Result")
 _THREAD_COUNT = 32
 _MIN_LISTED_FILE_COUNT = 3
 _ENTRIES_PER_LOOKUP = 64
@@ -49,6 +52,22 @@ def revalidate_entries(paths: Iterable[str], max_entry_count: int, pool: ThreadP
                 revalidate_entry(os.path.basename(path), descriptor)
 
     list(pool.map(revalidate_batch, _build_batches(sorted(paths), max_entry_count)))
+
+
+def map_entries(function: Callable[[str], _Result], paths: Collection[str]) -> dict[str, _Result]:
+    """Returns function(path) by path. On a network mount, one listing answers the lookups of siblings."""
+
+    def map_batch(batch: Sequence[str]) -> list[tuple[str, _Result]]:
+        with ExitStack() as stack:
+            if len(batch) >= _MIN_LISTED_FILE_COUNT:
+                with suppress(OSError):  # function reports it.
+                    stack.enter_context(_open_parent(batch, is_remote))
+            return [(path, function(path)) for path in batch]
+
+    sorted_paths = sorted(paths, key=_get_directory_prefix)
+    is_remote = len(paths) > 1 and is_on_network_mount(sorted_paths[0])
+    batches = _build_batches(sorted_paths, len(paths))
+    return dict(itertools.chain.from_iterable(run_parallel(map_batch, batches, lambda batch: batch[0])))
 
 
 def _get_directory_prefix(path: str) -> str:
