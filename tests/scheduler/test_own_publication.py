@@ -11,7 +11,7 @@ from partita.scheduler import events
 from tests.support.in_process_cluster import InProcessCluster
 
 
-@pytest.mark.parametrize(("delay_seconds", "expected_count"), [(0, 0), (1, 1)])
+@pytest.mark.parametrize(("delay_seconds", "expected_count"), [(0, 0), (1, 0), (5.5, 1)])
 def test_intent_that_is_read_during_the_commit(tmp_path, delay_seconds, expected_count):
     cluster, publish_output = InProcessCluster(tmp_path / "storage"), effects.publish_output
 

@@ -164,10 +164,14 @@ def _create_job(
             steps: list[Callable[[], None]] = [
                 partial(write_spec_and_ticket, directory),
                 partial(create_retry_permit, storage, private_directory, spec.ticket_path),
-                *(partial(directory.write_file, name, files[name]) for name in files if name != layout.SPEC_NAME),
+                *(partial(write_record, directory, name) for name in files if name != layout.SPEC_NAME),
             ]
             directory.run_parallel(operator.call, steps, min_items_per_thread=1)
             directory.sync_directory("")
+
+    def write_record(directory: Storage, name: str) -> None:
+        """The variables of a function may hold a key."""
+        directory.write_file(name, files[name], is_secret=name == layout.PLAN_NAME and bool(functions))
 
     def write_spec_and_ticket(directory: Storage) -> None:
         directory.write_file(layout.SPEC_NAME, files[layout.SPEC_NAME])
