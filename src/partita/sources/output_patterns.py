@@ -2,12 +2,13 @@
 
 import os
 import re
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 
 from partita.duckdb_adapter.script import Script
 from partita.files.posix.file_systems import parse_mount_table, read_mount_table
 from partita.files.posix.identity import DirectoryIdentifier
+from partita.files.posix.metadata import map_entries
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.paths import is_object_url, normalize_path
 from partita.model.plan import Source
@@ -78,12 +79,15 @@ class _OutputMatcher:
         for index, ancestors in enumerate(ancestors_by_index):
             is_recursive = components[index : index + 1] == [RECURSIVE_COMPONENT]
             directories += _list_mount_points(directories) if is_recursive else []
-            if ancestors and not ancestors.isdisjoint(map(self.identifier.identify_path, directories)):
+            if ancestors and not ancestors.isdisjoint(self._identify_directories(directories)):
                 return True
             if is_recursive or not any(ancestors_by_index[index + 1 :]):
                 break
             directories = _expand_component(directories, components[index])
         return False
+
+    def _identify_directories(self, directories: Sequence[str]) -> Collection[Hashable]:
+        return map_entries(self.identifier.identify_path, {path.rstrip("/") or "/" for path in directories}).values()
 
     def _iterate_output_paths(self, pattern: str) -> Iterator[PathTemplate]:
         """Yields what pattern may list, relative to the output. A reader refuses a '_' that a wildcard matches."""

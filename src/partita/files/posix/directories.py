@@ -4,6 +4,7 @@ import errno
 import itertools
 import os
 import stat
+import time
 from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -15,6 +16,10 @@ from partita.files.posix.versions import build_metadata
 from partita.model import thresholds
 
 _THREAD_COUNT = 32
+_MOOSEFS_THREAD_COUNT = 12
+"""A mount serves ten requests at a time. Further threads only contend for the GIL."""
+_FRESH_ENTRY_SECONDS = 0.5
+"""The caller has just looked the directories up, and a mount caches their entries for a second by default."""
 _MAX_OPEN_DIRECTORY_COUNT = 256
 _MAX_METADATA_COUNT = 256
 """Of one directory. For a larger one, the second listing by read_metadata costs little for each file."""
@@ -28,10 +33,15 @@ def list_directories(directories: Sequence[str]) -> list[DirectoryListing | None
     Such a mount serves ten requests at a time, so each further round trip for each directory adds to the wall time.
     """
     listings: list[DirectoryListing | None] = []
-    metadata_count, start, count = 0, 0, _THREAD_COUNT
+    metadata_count, start, count, is_moosefs = 0, 0, _THREAD_COUNT, False
     if len(directories) >= _THREAD_COUNT and is_fuse_directory(os.path.abspath(directories[0])):
         metadata_count = min(thresholds.MAX_VERSIONED_FILE_COUNT // len(directories), _MAX_METADATA_COUNT)
-    with ThreadPoolExecutor(_THREAD_COUNT) as pool, closing(_prefetch_entries(directories)) as prefetched:
+        with suppress(OSError):  # _open_directory reports it.
+            is_moosefs = is_moosefs_device(os.stat(directories[0] or ".").st_dev)
+    with (
+        ThreadPoolExecutor(_MOOSEFS_THREAD_COUNT if is_moosefs else _THREAD_COUNT) as pool,
+        closing(_prefetch_entries(directories, is_moosefs)) as prefetched,
+    ):
         while start < len(directories):
             # Threads overlap only the first round trip. They would contend for the GIL at every further entry.
             batch = itertools.islice(prefetched, count)
@@ -56,11 +66,12 @@ def hold_listing(descriptor: int) -> Iterator[None]:
         yield
 
 
-def _prefetch_entries(directories: Sequence[str]) -> Generator[str, None, None]:
+def _prefetch_entries(directories: Sequence[str], is_moosefs: bool) -> Generator[str, None, None]:
     """Yields each directory. On MooseFS, it first renews the kernel's cached entry from a listing of the parent.
 
     An entry expires after a second, and its lookup would add a third round trip to the two of the directory's listing.
     """
+    stale_at = time.monotonic() + _FRESH_ENTRY_SECONDS
     for parent, group in itertools.groupby(directories, lambda directory: os.path.dirname(directory[:-1])):
         siblings = list(group)
         step = max(_MAX_OPEN_DIRECTORY_COUNT, len(siblings) // _MAX_PARENT_LISTING_COUNT)
@@ -68,7 +79,7 @@ def _prefetch_entries(directories: Sequence[str]) -> Generator[str, None, None]:
             with ExitStack() as stack:
                 descriptor = None
                 with suppress(OSError):  # _open_directory reports it.
-                    if len(batch) >= _THREAD_COUNT and is_moosefs_device(os.stat(parent or ".").st_dev):
+                    if len(batch) >= _THREAD_COUNT and is_moosefs and time.monotonic() >= stale_at:
                         next(stack.enter_context(os.scandir(parent or ".")), None)  # As in hold_listing.
                         stack.callback(os.close, descriptor := os.open(parent or ".", os.O_PATH))
                 for directory in batch:
