@@ -2,12 +2,18 @@
 
 import math
 import os
+import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
 
+from partita.duckdb_adapter.script import parse_script
+from partita.files.posix.clock import shares_clock
 from partita.files.stores import select_store
+from partita.model.plan import Source, SourceCall
 from partita.sources.input_files import match_patterns
+from partita.sources.output_patterns import may_match_output
+from partita.sources.output_reads import select_output_directories
 from partita.sources.resolved_inputs import ResolvedInputs
 from partita.storage.cleanup import remove_tree
 from partita.storage.interface import read_file_sizes
@@ -17,6 +23,7 @@ from tests.support.jobs import build_manifest, create_job
 from tools.moosefs import get_skip_reason, run_local_moosefs
 
 FILE_COUNT = 200
+ENTRY_CACHE_SECONDS = 1.1
 
 
 @pytest.fixture(scope="module")
@@ -92,3 +99,41 @@ def test_listing_of_many_directories_reads_current_versions_without_lookups(inst
     listing = ResolvedInputs().list_files(("csv", (f"{root}/days/*/*.csv",), False))
     assert service.read_operation_counts()["lookup"] - initial_count < FILE_COUNT
     assert sum(file.planned_version.size_bytes for file in listing.files) == FILE_COUNT + 6 + 1
+
+
+@pytest.fixture(scope="module")
+def crawl_directories(instance):
+    _, (root, other_root) = instance
+    for index in range(FILE_COUNT):
+        (other_root / f"crawl/{index:03}").mkdir(parents=True)
+        (other_root / f"crawl/{index:03}/part.parquet").write_bytes(bytes(index))
+    return [f"{root}/crawl/{index:03}" for index in range(FILE_COUNT)]
+
+
+@pytest.mark.parametrize("check", ["clock", "own directories", "pattern"])
+def test_checks_of_many_directories_need_no_lookups(instance, crawl_directories, check):
+    service, (root, _) = instance
+    pattern, output_path = f"{root}/crawl/*/*.parquet", crawl_directories[-1]
+    source = Source("parquet", "", {}, (), 0, 0, 0, {}, call=SourceCall("read_parquet", (pattern,), {}, ""))
+    time.sleep(ENTRY_CACHE_SECONDS)
+    with limit_operations(service, 0):
+        if check == "clock":
+            assert shares_clock(crawl_directories, str(root))
+            assert not shares_clock([*crawl_directories, "/proc"], str(root))
+        elif check == "own directories":
+            assert select_output_directories(crawl_directories, output_path) == {output_path}
+        else:
+            assert may_match_output(source, parse_script(f"COPY (SELECT 1) TO '{output_path}' (FORMAT parquet)"))
+            assert not may_match_output(source, parse_script(f"COPY (SELECT 1) TO '{root}/out' (FORMAT parquet)"))
+
+
+def test_long_listing_looks_up_no_directory(instance, crawl_directories, monkeypatch):
+    service, _ = instance
+    monkeypatch.setattr("partita.files.posix.directories._FRESH_ENTRY_SECONDS", 0)
+    prefixes = [f"{path}/" for path in (*crawl_directories, f"{crawl_directories[0]}-absent")]
+    time.sleep(ENTRY_CACHE_SECONDS)
+    initial_count = service.read_operation_counts()["lookup"]
+    *listings, absent_listing = select_store(prefixes[0]).list_directories(prefixes)
+    assert service.read_operation_counts()["lookup"] - initial_count < FILE_COUNT / 2
+    assert [item.metadata["part.parquet"].version.size_bytes for item in listings] == list(range(FILE_COUNT))
+    assert absent_listing is None

@@ -126,3 +126,16 @@ def test_remount_does_not_hide_the_files_of_a_losing_attempt(storage, store, sta
     paused = JobStore(intercept_once(storage, "link", "part-", run_before(commit_and_cache_entry)), "job")
     link_output_files(paused, staging, store.read_plan().sink, [write_attempt(store, "old", 1)[1]])
     assert not list(output_path.glob("*old*"))
+
+
+@pytest.mark.parametrize("is_directory_lost", [False, True])
+def test_lock_belongs_to_the_commit_of_the_intent(storage, store, staging, is_directory_lost):
+    file, _ = write_attempt(store, "e1-0", 1)
+    job_directory = Path(storage.resolve_path(store.job_directory))
+    if is_directory_lost:
+        (job_directory / staging.path).rmdir()
+    intent = stage_output(
+        store, 1, store.read_spec(), store.read_plan(), [file], (), (), PartialOutput(staging, (), ())
+    )
+    assert (intent.commit_id != staging.commit_id) == is_directory_lost
+    assert os.listdir(job_directory / intent.directory.lock_name) == [intent.commit_id]

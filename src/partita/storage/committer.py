@@ -323,13 +323,15 @@ def _complete_output(store: JobStore, result: JobResult, partial_output: Partial
     paths, pending_files = {file.path for file in result.output_files}, _list_files(partial_output.pending_manifests)
     if any(file.path not in paths for file in filter(_should_link, pending_files)):
         return None
-    linked_files = list(filter(_should_link, (*partial_output.linked_files, *pending_files)))
-    obsolete_names = [committer.name_file(file, staging.commit_id) for file in linked_files if file.path not in paths]
-    content = _prepare_content(store, result._replace(has_linked_files=bool(linked_files)), staging.commit_id)
+    offered_files = (*partial_output.linked_files, *pending_files)
+    obsolete_files = filter(_should_link, [file for file in offered_files if file.path not in paths])
+    obsolete_names = [committer.name_file(file, staging.commit_id) for file in obsolete_files]
+    has_linked_files = any(map(_should_link, offered_files))
+    content = _prepare_content(store, result._replace(has_linked_files=has_linked_files), staging.commit_id)
     # A compacted file is named after another attempt than its neighbours in the key range.
     is_ordered = any(output.is_ordered for output in result.plan.sink.outputs)
     is_misordered = is_ordered and any(a > b for a, b in itertools.pairwise(content.files))
-    if (linked_files and is_misordered) or len(obsolete_names) > len(content.files):
+    if (has_linked_files and is_misordered) or len(obsolete_names) > len(content.files):
         return None
     # A repeated command must not change a directory that an intent may name, so the first one renames it.
     claimed = StagingDirectory(staging.commit_id, generate_sibling_path(store.storage, staging))
@@ -341,13 +343,10 @@ def _complete_output(store: JobStore, result: JobResult, partial_output: Partial
     if losing_ids := partial_output.losing_attempt_ids:  # A file that has no name cannot be linked.
         with store.storage.open_directory(store.job_directory) as directory:  # So that ENOENT is not from a remount.
             remove_tree(directory, format_link_permit_name(staging.commit_id))
-            names = [name for name in directory.list_directory("") if _parse_attempt_id(name) in losing_ids]
+            prefixes = {prefix + attempt_id for attempt_id in losing_ids for prefix in ("", SKIPPED_PREFIX)}
+            names = [name for name in directory.list_directory("") if name.rpartition("-")[0] in prefixes]
             remove_entries(directory, "", [name for name in names if name not in paths])
     return stage_directory(store, claimed, result, content, obsolete_names)
-
-
-def _parse_attempt_id(file_name: str) -> str:
-    return file_name.removeprefix(SKIPPED_PREFIX).rpartition("-")[0]
 
 
 def _list_files(manifests: Iterable[TaskManifest]) -> list[OutputFile]:

@@ -218,8 +218,8 @@ def _add_partition(file: OutputFile, name: str) -> str:
 
 def select_output_files(output_files: Sequence[OutputFile]) -> list[OutputFile]:
     """Order the files by key range and drop those without rows, except one that carries an empty output's schema."""
-    ordered_files = sorted(output_files, key=lambda file: (file.member_index, file.key_range.start))
-    members = (list(files) for _, files in itertools.groupby(ordered_files, lambda file: file.member_index))
+    ordered_files = sorted(output_files, key=operator.attrgetter("member_index", "key_range.start"))
+    members = (list(files) for _, files in itertools.groupby(ordered_files, operator.attrgetter("member_index")))
     return [file for files in members for file in [f for f in files if f.row_count or f.is_shard] or files[:1]]
 
 
@@ -304,8 +304,9 @@ def _check_row_count(result: JobResult, content: StagedContent) -> None:
 def _check_file_names(files: Mapping[str, OutputFile], sink: Sink) -> None:
     if len({file.path for file in files.values()}) < len(files):
         raise IntegrityError("an output file is staged under two names")
+    prefixes = [f"{member.name}/" for member in sink.members] if isinstance(sink, SinkGroup) else None
     for name, file in () if isinstance(sink, TableSink) else files.items():
-        prefix = f"{sink.members[file.member_index].name}/" if isinstance(sink, SinkGroup) else ""
+        prefix = prefixes[file.member_index] if prefixes else ""
         if name.rpartition("/")[0] != file.partition_directory or not name.startswith(prefix):
             raise IntegrityError(f"the output file {name} is staged in the directory of other rows")
 

@@ -4,6 +4,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -66,11 +67,10 @@ def build_set_result(
     input_row_counts: Counter[str] = Counter()
     file_row_checksums: dict[int, RowSetChecksum] = {}
     for result in results:
-        file_row_checksums |= {
-            key: row_checksum + file_row_checksums.get(key, RowSetChecksum())
-            for key, row_checksum in result.file_row_checksums.items()
-        }
-        input_row_counts.update(result.input_row_counts)
+        for key, row_checksum in result.file_row_checksums.items():
+            file_row_checksums[key] = row_checksum + file_row_checksums.get(key, RowSetChecksum())
+        for relation, row_count in result.input_row_counts.items():
+            input_row_counts[relation] += row_count
     if resolved.kind == "compaction":
         output_files = list_output_files(resolved.sink_files, tasks)
         check_output_schema(output_files)
@@ -155,13 +155,13 @@ def _resolve_input(results: InputResults) -> ResolvedInput:
 
 def _list_sink_files(sinks: Iterable[SetResult]) -> tuple[OutputFile, ...]:
     files = select_output_files([file for sink in sinks for file in sink.output_files])
-    members = itertools.groupby(files, lambda file: file.member_index)
+    members = itertools.groupby(files, attrgetter("member_index"))
     files = [file for _, member_files in members for file in _unify_geometry_columns(list(member_files))]
-    return tuple(sorted(files, key=lambda file: file.partition_directory))
+    return tuple(sorted(files, key=attrgetter("partition_directory")))
 
 
 def _unify_geometry_columns(files: list[OutputFile]) -> list[OutputFile]:
-    if geometry_columns := merge_geometry_columns(file.geometry_columns for file in files):
+    if geometry_columns := merge_geometry_columns(filter(None, map(attrgetter("geometry_columns"), files))):
         for index, file in enumerate(files):
             if any(file.geometry_columns.get(name, "") != entry for name, entry in geometry_columns.items()):
                 files[index] = msgspec.structs.replace(
