@@ -12,7 +12,7 @@ from partita.scheduler.commands import CheckFile, ProbeStorage, StartAttempt, St
 from partita.scheduler.events import JobChanged
 from partita.storage.posix import PosixStorage
 from tests.scheduler import plans
-from tests.scheduler.fake_cluster import JOB_ID, FakeCluster
+from tests.scheduler.fake_cluster import JOB_ID, TEST_CONFIG, FakeCluster
 
 
 def list_files(cluster: FakeCluster, set_name: str) -> list:
@@ -394,6 +394,21 @@ def test_files_are_deleted_once_their_consumers_files_are_consumed(cluster):
     assert not list_files(cluster, "stage0")
     assert list_files(cluster, "stage1")
     cluster.run_to_commit()
+
+
+@pytest.mark.parametrize("loses_files", [False, True])
+def test_consumed_files_are_deleted_during_the_compaction(tmp_path, loses_files):
+    limits = {"small_file_bytes": 1000, "compacted_file_bytes": 2000, "max_uncompacted_file_count": 0}
+    cluster = FakeCluster(tmp_path, msgspec.structs.replace(TEST_CONFIG, max_merge_fan_in=4, **limits))
+    cluster.add_worker("worker")
+    executor = cluster.submit_job(plans.build_shuffle_plan(2))
+    start = cluster.run_to_set("compaction")
+    assert not list_files(cluster, "stage0") and list_files(cluster, "stage1")
+    if loses_files:
+        for path in list_files(cluster, "stage1"):
+            path.unlink()
+        (executor.job_directory / start.assignment.task.output_files[0].path).unlink()
+    assert bool(cluster.run_to_commit().recomputed_task_count) == loses_files
 
 
 @pytest.mark.parametrize("is_deterministic", [True, False])

@@ -93,6 +93,7 @@ class JobRun:
         self._worker_missing_since: float | None = None
         self._backoff_queue: list[tuple[float, str]] = []
         self._unsampled_tasks: list[TaskState] = []
+        self._unreleased_sink_sets: list[TaskSet] = []
 
     @property
     def is_dispatching(self) -> bool:
@@ -418,15 +419,23 @@ class JobRun:
         self.totals.save_totals(self.timeline.add_totals(self.totals.loaded), self._context.now)
         while graph.completed_sets:
             task_set = graph.completed_sets.popleft()
-            is_last = task_set.sink_sets or task_set in graph.compaction_set.sink_sets
-            if not is_last and (paths := graph.release_unneeded_files(task_set)):
-                self.requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
+            if task_set in graph.compaction_set.sink_sets:
+                self._unreleased_sink_sets.append(task_set)
+            elif not task_set.sink_sets:
+                self._delete_unneeded_files(task_set)
             if task_set.kind == "snapshot":
                 self._save_catalog(task_set)
+        # Without a long compaction, the commit and the job's cleanup follow at once.
+        while self._unreleased_sink_sets and len(graph.compaction_set.tasks) > 1:
+            self._delete_unneeded_files(self._unreleased_sink_sets.pop())
         graph.start_due_checks(self._context.now)
         if graph.needs_refresh:
             graph.refresh()
         self.planner.plan_resolved_sets()
+
+    def _delete_unneeded_files(self, completed_set: TaskSet) -> None:
+        if paths := self.graph.release_unneeded_files(completed_set):
+            self.requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
 
     def _request_fallback(self) -> bool:
         if reason := find_fallback_reason(self.graph, self.planner.slot_count):
