@@ -16,6 +16,7 @@ _THREAD_COUNT = 32
 _OPENS_PER_WRITTEN_FILE = 4
 _CHANGES_PER_WRITTEN_FILE = 7
 """Five, and three for each further chunk, or two for the link of an output file."""
+_CHANGES_PER_APPEND = 2
 _LOOKUPS_PER_OPEN = 4
 _FSYNC_SIGMA = 0.5
 """Of a log-normal distribution. The slowest of 400 then takes 4.4 times the median."""
@@ -43,8 +44,13 @@ class MetadataServer:
         open_count = (
             reads_storage * result.metrics.files_opened + (file_count + 1 - is_subtask) * _OPENS_PER_WRITTEN_FILE
         )
+        files = list_intermediate_files(task) if reads_storage else ()
+        open_count -= sum(bool(getattr(file, "bundle_entry", None)) for file in files) * 2 // 3  # It needs no open.
         change_count = self._record_opens(worker_id, _list_read_paths(task) if reads_storage else ())
         change_count += file_count * _CHANGES_PER_WRITTEN_FILE + 1 - is_subtask
+        change_count += _CHANGES_PER_APPEND * bool(
+            isinstance(task, QueryTask) and task.bundle_path and result.exchange_file
+        )
         self._send_requests(open_count, change_count / max(open_count, 1), callback)
         return change_count
 
@@ -81,7 +87,8 @@ def _list_read_paths(task: Task) -> list[str]:
     if isinstance(task, SnapshotTask):
         return [file.path for file in task.files]
     splits = task.unpack_splits().file_splits.values() if isinstance(task, QueryTask) else ()
-    return [file.path for file in (*list_intermediate_files(task), *(item.file for items in splits for item in items))]
+    paths = [(getattr(file, "bundle_entry", None) or file).path for file in list_intermediate_files(task)]
+    return paths + [item.file.path for items in splits for item in items]
 
 
 def _writes_storage(assignment: Assignment, result: TaskResult) -> bool:

@@ -43,6 +43,7 @@ def _configure_scheduler(time_scale: float, lookup_seconds: float, changes_per_s
     )
     if changes_per_second:
         moosefs.measure_change_seconds = lambda _: 1 / changes_per_second
+        moosefs.can_append_chunks = lambda _: True
     resizing._MIN_OBSERVATION_SECONDS /= time_scale
 
 

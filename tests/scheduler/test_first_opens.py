@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from partita.model.settings import JobSettings
-from partita.model.task import SnapshotTask
+from partita.model.task import BundleEntry, SnapshotTask
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig, apply_change_seconds
 from partita.scheduler.graph.task_builder import list_intermediate_files
@@ -83,6 +83,30 @@ def test_readers_share_workers_and_the_run_merge_follows_them(tmp_path):
     cluster.run_to_commit()
     assert len(list_opens(cluster, "stage1")) == 16 * 8
     assert set() < list_opens(cluster, "stage0-run") <= list_opens(cluster, "stage1")
+
+
+def test_readers_of_a_bundle_are_spread_and_the_run_merge_starts_beside_them(tmp_path):
+    def execute_task(task, attempt_id):
+        result = execute_original(task, attempt_id)
+        file = result.exchange_file
+        return replace(result, exchange_file=file and replace(file, bundle_entry=BundleEntry("bundle", 0)))
+
+    cluster = run_small_job(tmp_path)
+    executor = cluster.executors["job"]
+    execute_original, executor.execute_task = executor.execute_task, execute_task
+    cluster.run_to_set("stage1")
+    assert len({start.worker_id for start in cluster.list_running("stage1")}) == 16
+    assert cluster.list_running("stage0-run")
+
+
+@pytest.mark.parametrize(("exchange_count", "expected_count"), [(1, 20), (2, 14)])
+def test_run_merge_has_fewer_tasks_if_further_stages_follow(tmp_path, exchange_count, expected_count):
+    plan, retention = plans.build_shuffle_plan(exchange_count), build_retained_plan().stages[0].retention
+    plan = replace(plan, stages=(replace(plan.stages[0], retention=retention), *plan.stages[1:]), state_policy="reuse")
+    cluster = start_cluster(tmp_path, replace(SMALL_CONFIG, key_bytes_per_second=MEBIBYTE, open_cost_bytes=1))
+    cluster.submit_job(plan, file_count=256, settings=JobSettings(task_size_bytes=640 * plans.ROW_BYTES))
+    cluster.run_to_commit()
+    assert cluster.get_stage("stage0-run").task_count == expected_count
 
 
 def test_run_merge_starts_elsewhere_if_the_workers_of_the_readers_are_lost(tmp_path):

@@ -25,6 +25,8 @@ from partita.scheduler.storage_measurement import apply_measured_storage, apply_
 from partita.storage.state.selection import RunSelection, SelectedRun
 
 _AWAITED_MERGE_OPEN_FACTOR = 20
+_BACKGROUND_DURATION_DIVISOR = 8
+"""A run's merge can last beyond its consumers if further stages follow them, but each of its changes delays those."""
 
 
 class TaskPlanner:
@@ -88,7 +90,14 @@ class TaskPlanner:
         planner, has_functions = apply_measured_task_cost(planner, self._graph), bool(task_set.requirements.versions)
         if not has_functions:  # The bytes do not tell how long a function takes.
             planner = self._fit_to_cluster(planner, total_bytes)
-        return apply_measured_storage(planner, self._graph, has_functions)
+        planner = apply_measured_storage(planner, self._graph, has_functions)
+        is_followed = any(item not in self._graph.compaction_set.sink_sets for item in task_set.awaited_sets)
+        if is_followed and planner.config.changes_per_second:
+            bytes_per_second = planner.config.key_bytes_per_second * _BACKGROUND_DURATION_DIVISOR
+            planner = dataclasses.replace(
+                planner, config=replace(planner.config, key_bytes_per_second=bytes_per_second)
+            )
+        return planner
 
     def _fit_to_cluster(self, planner: StagePlanner, total_bytes: float) -> StagePlanner:
         """Plans for the job's share of the whole cluster, because the scheduler's lease follows its tasks."""

@@ -66,8 +66,9 @@ def _iterate_preferred_ids(task: TaskState) -> Iterator[str]:
             yield from (item.worker_id for item in set_input.snapshot_set.find_tasks(KeyRange(middle, middle + 1)))
     for reader_set in _list_reader_sets(task_set):
         yield from (item.worker_id for item in reader_set.tasks_by_key)
-    ranges = (item.exchange_index.ranges for _, item in inputs if isinstance(item.declaration, ExchangeInput))
-    file_count = sum(len(item.find_overlapping(task.spec.key_range)) for item in ranges) // task.spec.part_count
+    indexes = (item.exchange_index for _, item in inputs if isinstance(item.declaration, ExchangeInput))
+    counts = (len(item.ranges.find_overlapping(task.spec.key_range)) * (1 - item.bundled_share) for item in indexes)
+    file_count = sum(counts) / task.spec.part_count
     if file_count >= _MIN_SHARED_FILE_COUNT and not task_set.requirements.versions:
         yield task_set.latest_worker_ids.get(task.spec.part_index, "")
         if len(task_set.tasks) <= _MAX_INSPECTED_WORKER_COUNT:  # For the remainder of a prefix.
@@ -75,7 +76,9 @@ def _iterate_preferred_ids(task: TaskState) -> Iterator[str]:
 
 
 def _list_reader_sets(run_set: TaskSet) -> list[TaskSet]:
-    """The consumers beside which run_set merges. A Python function could hold their slots for hours."""
+    """The consumers beside which run_set merges, unless all read a bundle. A function could hold a slot for hours."""
+    if not run_set.awaited_sets or run_set.get_resolved().inputs[0].exchange_index.bundled_share == 1:
+        return []
     return [
         consumer
         for consumer in run_set.awaited_sets

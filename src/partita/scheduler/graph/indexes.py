@@ -49,6 +49,10 @@ class ExchangeIndex:
         ends = np.array([file.key_range.end for file in files], np.int64)
         row_counts = np.array([file.row_count for file in files], np.int64)
         self._sorted_ends, self._row_count_sums = np.sort(ends), np.append(0, row_counts[ends.argsort()].cumsum())
+        widths = [file.key_range.end - file.key_range.start for file in files]
+        bundled_width = sum(width for file, width in zip(files, widths, strict=True) if file.bundle_entry)
+        self.bundled_share = round(4 * bundled_width / max(sum(widths), 1)) / 4
+        """Of the files that a reader needs. It is rounded, so that a failed append changes no layout."""
 
     def select_files(self, key_range: KeyRange, part_index: int = 0, part_count: int = 1) -> tuple[ExchangeFile, ...]:
         indexes = self.ranges.find_overlapping(key_range, part_index, part_count)

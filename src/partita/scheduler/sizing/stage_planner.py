@@ -34,7 +34,7 @@ from partita.scheduler.sizing.input_sizes import (
     requires_single_task,
 )
 from partita.scheduler.sizing.merging import MergePlanner, Reader, list_task_counts
-from partita.scheduler.sizing.pricing import Capacity, compute_read_share, is_bundled
+from partita.scheduler.sizing.pricing import Capacity, compute_read_share
 from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, build_range_profile
 from partita.scheduler.sizing.scan_layout import ScanPricer, build_scan_pricer
 
@@ -241,9 +241,10 @@ class StagePlanner:
         written_count = (
             len(self.plan.stages[task_set.plan_index].output_exchange_indexes) if task_set.kind == "query" else 0
         )
-        open_count = written_count * config.task_cost_open_count // 2
+        # A durable master syncs about twelve changes for a task that writes an exchange.
+        open_count = written_count * config.task_cost_open_count * (3 if config.changes_per_second else 1) // 2
         for item, count in zip(task_set.inputs, file_counts, strict=True):
-            open_count += math.ceil(count * compute_read_share(self._measure_bundled_share(item), config))
+            open_count += math.ceil(count * compute_read_share(item.exchange_index.bundled_share, config))
         few_sizes = sizing.limit_reader_count(sizes, open_count, slot_count, max_bytes, config)
         if len(few_sizes) >= min(len(sizes), slot_count):
             return few_sizes
@@ -262,11 +263,8 @@ class StagePlanner:
             0 if set_input.declaration.is_broadcast else other_bytes,
             self.capacity,
             self.config,
-            self._measure_bundled_share(set_input),
+            set_input.exchange_index.bundled_share,
         )
-
-    def _measure_bundled_share(self, set_input: ResolvedInput) -> float:
-        return is_bundled(len(set_input.exchange_index.files), self.config)
 
     def _plan_merges(self, task_set: ResolvedSet, input_index: int, specs: Sequence[TaskSpec]) -> list[list[TaskSpec]]:
         set_input, profile = task_set.inputs[input_index], task_set.profiles.get(input_index)
