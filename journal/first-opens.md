@@ -47,11 +47,24 @@ opened files. **These are a model's figures**, from one run each, before and aft
 
 Without the changes of placement, the new price alone gave no gain over a snapshot that happened to measure the same rate: both chose 98, 42 and 51 tasks for a larger blocklist.
 
+With real rows on a local durable MooseFS, without bundles (`benchmarks.storage_latency`, made durable, with 20 mounts of 2 slots), the job made 9,386 and 9,367 changes before, and 7,158 and 7,255 after.
+The newer tree also had other savings of changes. Its opens that were changes fell from about 4,400 to 3,100, and all outputs were exact. The machine was too loaded for its times to count.
+
 ## Bundles
 
 `mfsappendchunks` lets one file share the chunks of a stage's exchange files, which turns P × C changes into about P + C. A version in which the driver appended
 was written and dropped untested: an append takes about ten serial round trips (36 ms at 3 ms), so the driver would need eight bundles, and the last files would miss them.
-The price of a read from a bundle is that of an open without a change.
+[The producers append](exchange-bundles.md) instead, and a read from a bundle is priced as an open without a change. Readers of a bundle are spread over the workers,
+and the run merges start beside them. Placement by exchange files remains for storage with a quota or without the tool, and for merged files.
+
+| The same job in the model | Tasks: deduplication, run merges, merge of the positions | Start of the fetch, s | Its end, s |
+|---|---|---|---|
+| No bundles | 50, 98, 60 | 30 | 48 |
+| Bundles, each read modelled as an open | 134, 200, 57 | 29 | 46 |
+| A task priced at twelve changes, a run merge at an eighth of its duration, and a read modelled as a third of an open | 96, 75, none | 20 | 42 |
+
+**Wrong guess: that cheap reads call for many tasks.** Each task's own file and record then bound the master, and the run merges alone made 1,800 changes. The last row also has a changed model, so its gain is not
+the price's alone. Its fetch starts by reading 96 files in each task, which takes back part of the saved level.
 
 ## What stands in the way
 
