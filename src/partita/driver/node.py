@@ -103,6 +103,10 @@ class DriverNode:
         config = apply_change_seconds(replace(config, max_state_bytes=self._max_state_bytes), change_seconds)
         if change_seconds is not None and await run_in_thread(can_append_chunks, self._storage):
             config = replace(config, min_bundled_task_count=_MIN_BUNDLED_TASK_COUNT)
+        if config.changes_per_second:
+            _logger.info(
+                "the metadata server syncs its changes", extra={"changes_per_second": config.changes_per_second}
+            )
         while True:
             epoch = await self._election.wait_until_active()
             _logger.info(
