@@ -103,11 +103,13 @@ def test_listing_of_many_directories_reads_current_versions_without_lookups(inst
 
 @pytest.fixture(scope="module")
 def crawl_directories(instance):
+    """The names are long, because the kernel caches the entries in the first buffer of a listing."""
     _, (root, other_root) = instance
-    for index in range(FILE_COUNT):
-        (other_root / f"crawl/{index:03}").mkdir(parents=True)
-        (other_root / f"crawl/{index:03}/part.parquet").write_bytes(bytes(index))
-    return [f"{root}/crawl/{index:03}" for index in range(FILE_COUNT)]
+    paths = [f"crawl/{index:0250}" for index in range(FILE_COUNT)]
+    for index, path in enumerate(paths):
+        (other_root / path).mkdir(parents=True)
+        (other_root / path / "part.parquet").write_bytes(bytes(index))
+    return [f"{root}/{path}" for path in paths]
 
 
 @pytest.mark.parametrize("check", ["clock", "own directories", "pattern"])
@@ -130,7 +132,7 @@ def test_checks_of_many_directories_need_no_lookups(instance, crawl_directories,
 def test_long_listing_looks_up_no_directory(instance, crawl_directories, monkeypatch):
     service, _ = instance
     monkeypatch.setattr("partita.files.posix.directories._FRESH_ENTRY_SECONDS", 0)
-    prefixes = [f"{path}/" for path in (*crawl_directories, f"{crawl_directories[0]}-absent")]
+    prefixes = [f"{path}/" for path in (*crawl_directories, f"{crawl_directories[0]}-x")]
     time.sleep(ENTRY_CACHE_SECONDS)
     initial_count = service.read_operation_counts()["lookup"]
     *listings, absent_listing = select_store(prefixes[0]).list_directories(prefixes)

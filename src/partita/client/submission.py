@@ -21,7 +21,6 @@ from partita.client.permissions import read_output_umask
 from partita.client.planning import PlannedRequest, plan_request, read_output_head
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
-from partita.control.threads import start_daemon_call
 from partita.duckdb_adapter.script import Script, parse_script
 from partita.model.errors import (
     CorruptRecordError,
@@ -103,7 +102,6 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
             if head != previous_head:
                 continue
             raise
-        output_check = start_daemon_call(check_output_path, storage, planned.spec)
         previous_head, head = head, read_output_head(storage, request, script)
         if head == previous_head:
             break
@@ -115,7 +113,7 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
     if request.job_id is None and request.may_reuse_saved_work and (job := _find_resumable_job(storage, spec)):
         return _continue_job(job, request)
     try:
-        output_check.result()
+        check_output_path(storage, spec)
     except PlanningError:
         if submission := _find_named_job(storage, request, script):
             return submission
