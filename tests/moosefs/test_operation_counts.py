@@ -12,6 +12,7 @@ from partita.files.posix.clock import shares_clock
 from partita.files.stores import select_store
 from partita.model.plan import Source, SourceCall
 from partita.sources.input_files import match_patterns
+from partita.sources.listing import list_matching_directories
 from partita.sources.output_patterns import may_match_output
 from partita.sources.output_reads import select_output_directories
 from partita.sources.resolved_inputs import ResolvedInputs
@@ -103,9 +104,8 @@ def test_listing_of_many_directories_reads_current_versions_without_lookups(inst
 
 @pytest.fixture(scope="module")
 def crawl_directories(instance):
-    """The names are long, because the kernel caches the entries in the first buffer of a listing."""
     _, (root, other_root) = instance
-    paths = [f"crawl/{index:0250}" for index in range(FILE_COUNT)]
+    paths = [f"crawl/{index:03}" for index in range(FILE_COUNT)]
     for index, path in enumerate(paths):
         (other_root / path).mkdir(parents=True)
         (other_root / path / "part.parquet").write_bytes(bytes(index))
@@ -113,7 +113,13 @@ def crawl_directories(instance):
 
 
 @pytest.mark.parametrize("check", ["clock", "own directories", "pattern"])
-def test_checks_of_many_directories_need_no_lookups(instance, crawl_directories, check):
+def test_checks_of_many_directories_need_no_lookups(instance, crawl_directories, check, monkeypatch):
+    def list_until_entries_expire(*arguments):
+        paths = list_matching_directories(*arguments)
+        time.sleep(ENTRY_CACHE_SECONDS)
+        return paths
+
+    monkeypatch.setattr("partita.sources.output_patterns.list_matching_directories", list_until_entries_expire)
     service, (root, _) = instance
     pattern, output_path = f"{root}/crawl/*/*.parquet", crawl_directories[-1]
     source = Source("parquet", "", {}, (), 0, 0, 0, {}, call=SourceCall("read_parquet", (pattern,), {}, ""))

@@ -1,5 +1,7 @@
 """Tasks that would take too long are split."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,10 +10,10 @@ from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster
 
 
-def run_scan(directory, get_seconds, sync_seconds=0, **config):
+def run_scan(directory, get_seconds, sync_seconds=0, worker_ids="abcd", **config):
     """get_seconds receives the worker and the number of row groups. Returns the status and the longest attempt."""
     cluster = FakeCluster(directory, replace(TEST_CONFIG, min_speculation_seconds=1e6, **config))
-    for worker_id in "abcd":
+    for worker_id in worker_ids:
         cluster.add_worker(worker_id, 1)
     cluster.submit_job(plans.build_scan_plan(), file_count=1, row_groups_per_file=1280)
     cluster.run_to_set("stage0")
@@ -42,6 +44,17 @@ def test_no_attempt_of_a_slow_stage_runs_much_longer_than_the_limit(tmp_path):
 def test_fast_stage_is_not_split_for_one_slow_worker(tmp_path, slow_worker_ids):
     status, _ = run_scan(tmp_path, lambda worker_id, count: count * (2.5 if worker_id in slow_worker_ids else 0.2))
     assert status.split_task_count == 0
+
+
+@pytest.mark.parametrize("is_stage_slow", [False, True])
+def test_one_slow_attempt_on_the_only_slot_does_not_split_the_waiting_tasks(tmp_path, is_stage_slow):
+    elapsed_seconds = itertools.count()
+
+    def get_seconds(_, row_group_count):
+        return row_group_count * (1 if next(elapsed_seconds) <= 160 or is_stage_slow else 0.1)
+
+    status, _ = run_scan(tmp_path, get_seconds, worker_ids="a", max_task_bytes=1600 * plans.ROW_BYTES)
+    assert (status.split_task_count > 0) == is_stage_slow
 
 
 def test_fixed_cost_does_not_make_tasks_ever_smaller(tmp_path):

@@ -117,7 +117,10 @@ class TaskResizer:
         if task_set.max_task_bytes < math.inf:
             task_set.max_task_bytes = max(task_set.max_task_bytes, max_bytes)
         elif median(seconds for _, seconds in timings) > max_seconds:
-            task_set.max_task_bytes = max_bytes
+            # One timing may be that of a slow worker. A task that has not started will give a second one.
+            running_count = task_set.statistics.running_task_count
+            if len(timings) > 1 or len(task_set.tasks) <= task_set.committed_count + running_count:
+                task_set.max_task_bytes = max_bytes
 
 
 def is_oversized(task: TaskState) -> bool:
