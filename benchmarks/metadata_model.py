@@ -20,7 +20,7 @@ _INLINE_RECORD = Counter(lookup=2, symlink=1)
 """Includes the lookup before the task."""
 _LINK = Counter(lookup=2, link=1)
 _LARGE_RECORD = _WRITE + _LINK + _READ + Counter(lookup=2, unlink=1)
-_PERMIT = Counter(lookup=1, mkdir=1, rmdir=1)
+_PERMIT = Counter(lookup=1, rmdir=1)
 _OUTPUT = _LINK + Counter(setattr=1)
 _WRITTEN_CHUNK = Counter(write_chunk=1, read_chunk=1)
 """The task asks for the stored checksums."""

@@ -1,4 +1,4 @@
-"""Count the operations of MooseFS's master for the crawl job, and compare them with the model. Needs root.
+"""Count the operations and logged changes of MooseFS's master for the crawl job, beside the model's. Needs root.
 
     python -m benchmarks.metadata_operations [--crawl-files 10 --options=] [TREE ...]
     python -m benchmarks.metadata_operations --listed-files 600000 [TREE ...]
@@ -10,6 +10,7 @@ caches. The trees take turns.
 
 import argparse
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -77,11 +78,14 @@ def count_job_operations(
     time.sleep(_IDLE_SECONDS)
     counts_before, started_at = Counter(service.read_operation_counts()), time.monotonic()
     idle_count += counts_before["total"]
+    changelog_path = service.state_directory / "master/changelog.0.mfs"
+    changelog_bytes = changelog_path.stat().st_size
     variables = (f"--var=data={root}/data", f"--var=output={directory}/output")
     report = json.loads(subprocess.check_output(build_command("run", str(SCRIPT_PATH), "--json", *variables, *options)))
     wait_until(lambda: not list(directory.glob("storage/work-*")), "the cleanup to start")
     wait_until(lambda: not list(directory.glob("storage/trash/*")), "the cleanup to end")
     counts, seconds = Counter(service.read_operation_counts()) - counts_before, time.monotonic() - started_at
+    new_lines = changelog_path.read_bytes()[changelog_bytes:].decode(errors="replace")
     check_output(directory / "output", expected)
     task_operation_count = counts["total"] - OPERATIONS_PER_READ * report["files_opened"]
     return {
@@ -89,6 +93,7 @@ def count_job_operations(
         "seconds": round(seconds, 1),
         "idle_operations_per_second": round(idle_count / _IDLE_SECONDS, 1),
         "operations": counts,
+        "changes": Counter(re.findall(r"^\d+: \d+\|(\w+)", new_lines, re.MULTILINE)),
         "predicted": predict_job_operations(
             report, root / "data", directory / "output", idle_count / _IDLE_SECONDS * seconds
         ),

@@ -10,6 +10,7 @@ from partita.model.record import Record
 from partita.model.requirements import Environment
 from partita.model.status import JobStatus, WorkerStatus
 from partita.model.task import FileSplit
+from partita.model.version import RESULT_VERSION
 from partita.scheduler.config import MAX_SCHEDULER_COUNT
 
 HEARTBEAT_SECONDS = 1.0
@@ -35,6 +36,8 @@ class WorkerHello(Record, frozen=True, tag=True):
     queue: QueueState | None = None
     is_draining: bool = False
     """An assignment that precedes a DrainNotice could find the connection already closed for sending."""
+    result_version: int = RESULT_VERSION
+    """Two checkouts with one partita_version can differ in it."""
 
 
 class SchedulerHello(Record, frozen=True, tag=True):

@@ -92,7 +92,8 @@ def can_append_chunks(storage: Storage) -> bool:
     """Whether MooseFS's tools show that no quota limits the bytes of storage. A quota counts whole appended chunks."""
     with suppress(OSError, subprocess.SubprocessError):
         directory = Path(storage.get_real_path(""))
-        if (mount := find_mount(directory, read_mount_table())) is None or "/" in mount.source.rstrip("/"):
+        mount = find_mount(directory, read_mount_table())
+        if mount is None or not mount.has_moosefs_name or "/" in mount.source.rstrip("/"):
             return False  # A mount of a subdirectory cannot see the quotas above it.
         paths = [path for path in (directory, *directory.parents) if path.stat().st_dev == directory.stat().st_dev]
         result = subprocess.run(["mfsgetquota", *paths], capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)

@@ -38,6 +38,7 @@ from partita.scheduler.graph.layout import GroupSpec
 from partita.scheduler.graph.task_set import TaskSet, TaskState
 from partita.scheduler.sizing.grouping import list_key_ranges
 from partita.scheduler.sizing.pricing import is_bundled
+from partita.storage.layout import BUNDLE_SUFFIX
 
 
 def build_task(task: TaskState, plan: Plan, config: SchedulerConfig) -> Task:
@@ -87,7 +88,7 @@ def build_task(task: TaskState, plan: Plan, config: SchedulerConfig) -> Task:
         choose_prefix_policy(task, config),
         _compute_prefix_share(task),
         (task.spec.part_index, task.spec.part_count) if task.spec.divided_input_index == ROW_PART_INPUT else (0, 1),
-        f"{task_set.name}.bundle.exchange" if is_bundled(len(task.task_set.tasks), config) else "",
+        task_set.name + BUNDLE_SUFFIX if is_bundled(len(task.task_set.tasks), config) else "",
     )
 
 
