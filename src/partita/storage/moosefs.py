@@ -4,7 +4,6 @@ import logging
 import os
 import re
 import socket
-import statistics
 import struct
 import subprocess
 import time
@@ -85,7 +84,7 @@ def measure_change_seconds(storage: Storage) -> float | None:
                 break
     finally:
         os.close(descriptor)
-    return max(statistics.median(change_seconds) - min(query_seconds), 0)
+    return max(sorted(change_seconds)[len(change_seconds) // 4] - min(query_seconds), 0)
 
 
 def can_append_chunks(storage: Storage) -> bool:
