@@ -18,6 +18,7 @@ from partita.model.ledger import RowSetChecksum
 from partita.model.plan import ALL_KEYS, Column, FetchInput, KeyRange, Plan, ScanInput, TableSink
 from partita.model.position_map import decode_map
 from partita.model.task import (
+    BundleEntry,
     CompactionTask,
     CopyTask,
     ExchangeFile,
@@ -189,6 +190,8 @@ class ResultModel:
             files = build_output_files(attempt_id, row_count, task.key_range, tag, self._footer)
             return TaskResult(metrics, input_counts, row_count, output_files=files)
         written = self._build_exchange(index, attempt_id, row_count)
+        if task.bundle_path:
+            written = replace(written, file=replace(written.file, bundle_entry=BundleEntry(task.bundle_path, 0)))
         return TaskResult(
             replace(metrics, shuffle_write_bytes=written.file.size_bytes),
             input_counts,
