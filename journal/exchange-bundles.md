@@ -26,7 +26,8 @@ The program does not report where it appended. The producer reads the end of eac
 block index matches. With 16 processes that did nothing but append on four mounts, that took 5 or 6 reads at the median and 22 at most, and the whole step 0.18 s at 5 ms.
 
 **What failed.** At first 0.3 to 2% of the producers found no offset. Their reads ended early, although `fstat` showed the new size: the mount keeps a length of its own,
-probably overwritten by a late reply to another process. Another open refreshes it, and with up to three searches all of 1,800 appends were found.
+probably overwritten by a late reply to another process. Another open refreshes it, and with up to three searches all of 1,800 appends were found. The first producers on two mounts also
+raced to create the bundle, and MooseFS gave the loser `EEXIST` although it had not passed `O_EXCL`.
 
 ## Why it cannot change a result
 

@@ -35,7 +35,9 @@ def append_to_bundle(file: ExchangeFile, bundle_path: str, context: TaskContext)
     """file must be fsynced. Returns it with its entry, or unchanged after any error."""
     path = context.job_directory / bundle_path
     with suppress(OSError, subprocess.SubprocessError):
-        with open(os.open(path, os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666 & ~context.umask), "rb") as bundle:
+        flags, start_index = os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0
+        # MooseFS reports EEXIST even without O_EXCL if another mount has just created the file.
+        with suppress(FileExistsError), open(os.open(path, flags, 0o666 & ~context.umask), "rb") as bundle:
             start_index = _count_chunks(os.fstat(bundle.fileno()).st_size)
         command = (APPEND_PROGRAM, path, context.job_directory / file.path)
         subprocess.run(command, capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)
