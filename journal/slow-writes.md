@@ -60,7 +60,7 @@ The two were not timed apart, and the first series had more competing load, so i
 ## Blocked writes
 
 A heartbeat now says whether an overdue write probe is the worker's only problem. Such a worker gets no new task, but its attempts stay attached, and their duplicates
-come from the same budget. A failed probe or an overdue read still has all of them retried. In the scheduler's test, 8 blocked workers of 4 slots cause 4 duplicates instead of 32 retries.
+come from the same budget. A failed probe still has all of them retried. In the scheduler's test, 8 blocked workers of 4 slots cause 4 duplicates instead of 32 retries.
 
 | Option | Why not |
 |---|---|
@@ -76,7 +76,25 @@ losers had exhausted, and then the rule that needs no budget for the last 5% of 
 The exchange writer now reports its fsync. That alone is too little: in the scheduler's test of that stage (100 tasks of 2 s, 300 idle slots, three losers, four blocked tasks) the stage still took 10 s.
 With a budget of 1% of the idle slots it takes at most 7 s.
 
+## The write probe
+
+On 400 workers with a durable master, probes made 10,500 of the job's 54,000 changes. A worker probed every 3 s while an attempt used no CPU, which in the last
+stage is true of all workers, and a probe is six changes and a later release.
+
+| Option | Verdict |
+|---|---|
+| No probe during an fsync | Attempts that queue at the master would still probe, and so lengthen that queue |
+| A longer interval everywhere | Small clusters would report an outage later, and gain nothing |
+| **The interval follows the number of workers** | Chosen: 3 s for each 12 workers, up to 30 s. An attempt must be idle for that long, so a healthy stage causes almost none. |
+
+The cost is that a large cluster reports a hung write after up to 56 s instead of 26. A storage error still causes a probe at once.
+
+One source remains: a read of an intermediate file that blocks for 5 s makes the driver [sample 256 others](lost-files.md), each with a probe. That was 1,800 changes, four
+at a time. Sampling later would delay the recovery from lost files, so it stays.
+
 ## What stands in the way
+
+[Pacing](write-pacing.md) has the later work on files of several chunks, which a duplicate rarely keeps off all slow servers.
 
 The first duplicates start at 24 s, or 1.5 times the mean task. Each takes 4 to 8 s, and a wave of 32 has a budget of only two, so the third task waits for a win.
 Two duplicates took 13 and 18 s, perhaps because they read their input from the slow server. Writing only the file would avoid that read. Nothing was run on separate machines.

@@ -73,6 +73,16 @@ until the retry reached it. Input reads are now repeated within the attempt, on 
 On a local MooseFS with 8 workers and one file frozen for 82 s, extra attempts fell from 13 to 3. The task held two slots, and
 the job ended 9.4 s after the return (10.6 s before). Its tasks are tiny, so that time is probably MooseFS's own.
 
+## A stalled metadata server
+
+A durable master blocks all requests while its host stalls. By the code, two rules then gave every running task a second attempt, whose opens
+lengthen the master's queue. Neither was seen on separate machines.
+
+| Rule | Now | In the scheduler's tests |
+|---|---|---|
+| Ten times the expected duration needs no budget | Limited for 60 s, by a count of the tasks that have duplicates now. A budget that losers use up could starve a hung task. | 8 duplicates instead of 60 |
+| A read of the epoch record that is overdue for 10 s has all of the worker's tasks retried | It counts as a blocked write until the read fails | 4 instead of 32, for 8 such workers |
+
 ## Rules and limits
 
 The details behind [scheduling.md](../docs/internals/scheduling.md), for format version 5.
@@ -91,7 +101,7 @@ Duplicates add load to storage, so they are rationed:
 | Rule | Value |
 |---|---|
 | Budget | 1% of a set's tasks, and at least 2. A duplicate that exposes a slow worker is refunded. |
-| Outside the budget | The worker is slow or has been silent for 2.5 s, or the attempt has run for ten times the expected duration and for 10 s |
+| Outside the budget | The worker is slow or has been silent for 2.5 s, or the attempt has run for ten times the expected duration and for 10 s. In its first 60 s, that duration gives duplicates to only 8 tasks at once, or 5% of the set. |
 | Third attempt | 60 s after the second, while both still occupy slots. The delay more than doubles for each further one. This applies to retries too. |
 | The attempt waits for a file that also blocks another worker | No further attempt for 5 minutes per attempt that occupies a slot |
 
@@ -108,5 +118,6 @@ and a report of a hung mount, which saturated storage causes too, starts no retr
 |---|---|
 | Overdue | The latest attempt has waited longer than it worked, and has run 1.5 times as long as the winning duplicates, or else the mean task |
 | Budget | 1% of a wave, or of the idle slots if they are more, and as much again whenever the first attempt's duration doubles. A win refunds one, or four if it took under half of the first attempt's wait. |
-| Blocked writes | If only a worker's write probe is overdue, its attempts stay attached and are duplicated at once, from the same budget: 1%, or one worker's slots. It grows with each doubling beyond 60 s, or a task whose duplicate is blocked too would wait for ever. |
+| Stalled tail | At most a quarter of a wave is unfinished, and at the recent rate of commits it would take longer than the mean task. Each task that has run for the mean duration then gets one duplicate, whatever the budget. |
+| Blocked writes | If a worker's probes are only overdue, and none has failed, its attempts stay attached and are duplicated at once, from the same budget: 1%, or one worker's slots. It grows with each doubling beyond 60 s, or a task whose duplicate is blocked too would wait for ever. |
 | Attempts | Up to eight. From the fourth, each replaces the oldest duplicate. |
