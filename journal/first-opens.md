@@ -63,6 +63,8 @@ and the run merges start beside them. Placement by exchange files remains for st
 | Bundles, each read modelled as an open | 134, 200, 57 | 29 | 46 |
 | A task priced at twelve changes, a run merge at an eighth of its duration, and a read modelled as a third of an open | 96, 75, none | 20 | 42 |
 
+With bundles, the five jobs made 71,000 changes and ended after 130 s, and whole rows with `--buckets 8000` made 28,000 and ended after 106 s, without a merge level.
+
 **Wrong guess: that cheap reads call for many tasks.** Each task's own file and record then bound the master, and the run merges alone made 1,800 changes. The last row also has a changed model, so its gain is not
 the price's alone. Its fetch starts by reading 96 files in each task, which takes back part of the saved level.
 
@@ -70,4 +72,4 @@ the price's alone. Its fetch starts by reading 96 files in each task, which take
 
 - The snapshot and the fetch each open every page file: 7,200 changes, or 10 s of this master.
 - The rate is fixed for a driver's life. One that starts beside a saturated master plans for 375 a second, and a rate near a rounding boundary can differ between drivers.
-- Only MooseFS is timed. On other file systems the [snapshot's waits](open-price.md#measuring-the-storage) still decide, and still vary.
+- Only a MooseFS without `.accept-data-loss` is timed. On other file systems the [snapshot's waits](open-price.md#measuring-the-storage) still decide, and still vary.
