@@ -103,6 +103,9 @@ def test_blocked_writes_of_several_processes_leave_a_full_mount_usable(tmp_path,
         storage = initialize_storage(service.start_local(chunkserver_count=1)[0] / "storage")
         storage.write_file("scratch/old", b"data")
         storage.write_file("scratch/block", b"0")
+        # The master counts 64 MiB for each new chunk until the usage changes, which would end the last wait early.
+        subprocess.run(["fallocate", "--length=1M", disk_directory / "other"], check=True)
+        wait_until(lambda: os.statvfs(storage.directory).f_bavail, "the master reports free space")
         subprocess.run(["fallocate", "--length=250M", disk_directory / "other"], check=True)  # MooseFS leaves 256 MiB.
         wait_until(lambda: not os.statvfs(storage.directory).f_bavail, "the master reports no space")
         for index, kind in enumerate(["task", "task", "record", "record"]):
