@@ -71,3 +71,8 @@ one's scheduler saw slow opens, and avoided them by scanning on 27 of 800 slots.
 | A quarter of the workers and the driver paused, 3 s into the last stage | 58.7 | 21,300 | Exact. The last stage took 31.9 s instead of 24.9, and the submission 6 s more for another reason, before the fault. |
 | Five variants at once, which write twice as much in all | 74.6 | 41,600 | Exact. Four reused the first one's keys. |
 | `--buckets 8000 --late-materialization off` | Not finished in 240 | 169,100 | **It filled the storage** during the compaction. The shuffle, its merge level and 8,003 small output files were all still held. Those files cost 91,000 of the changes. |
+
+## Half the size, with the first changes
+
+**Question, written before the run.** Bundles make each fetch task read a slice of every producer's chunk, and pacing relies on the master to avoid slow
+chunkservers. Both have only run in models, and their cost grows with the machines. Do they gain on 200 workers and 30 chunkservers?
