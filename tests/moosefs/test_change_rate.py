@@ -1,5 +1,4 @@
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -13,9 +12,9 @@ def test_changes_are_timed_only_if_the_master_syncs_them(tmp_path, monkeypatch, 
     run = subprocess.run  # The flag of chattr needs ext4.
     monkeypatch.setattr(subprocess, "run", lambda command, **options: command[0] == "chattr" or run(command, **options))
     monkeypatch.setattr("os.sync", lambda: None)
-    with start_service(tmp_path / "moosefs", is_durable) as (service, root), ThreadPoolExecutor(1) as pool:
+    with start_service(tmp_path / "moosefs", is_durable) as (_, root):
         storage, changelog_path = initialize_storage(root / "storage"), tmp_path / "moosefs/master/changelog.0.mfs"
         earlier_count = changelog_path.read_text().count("|ATTR(")
-        pool.submit(service.enter_namespace).result()
-        seconds = pool.submit(measure_change_seconds, storage).result()
+        monkeypatch.setattr("socket.create_connection", None)
+        seconds = measure_change_seconds(storage)
         assert (seconds is not None) == (changelog_path.read_text().count("|ATTR(") > earlier_count) == is_durable

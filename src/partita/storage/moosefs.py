@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from partita.files.posix.file_systems import find_mount, read_mount_table
+from partita.files.posix.file_systems import Mount, find_mount, read_mount_table
 from partita.model.errors import UsageError
 from partita.storage import layout
 from partita.storage.interface import Storage, translate_storage_errors
@@ -40,10 +40,7 @@ _logger = logging.getLogger(__name__)
 def check_durability(storage: Storage) -> None:
     """Raises UsageError if storage is on such a MooseFS. A server that does not answer reports nothing."""
     directory = Path(storage.get_real_path(""))
-    mount = find_mount(directory, read_mount_table())
-    if mount is None or not mount.is_moosefs():
-        return
-    if any((parent / ACCEPTANCE_NAME).exists() for parent in (directory, *directory.parents)):
+    if (mount := _find_checked_mount(directory)) is None:
         return
     if (master := _find_master(directory)) is None:
         raise UsageError(
@@ -66,12 +63,11 @@ def check_durability(storage: Storage) -> None:
 
 @translate_storage_errors()
 def measure_change_seconds(storage: Storage) -> float | None:
-    """Returns the time for which one change blocks the master, or None unless it is a MooseFS that syncs each.
+    """Returns the time for which one change blocks the master, or None unless check_durability covers it.
 
     A queue at the master can only raise the result, because the round trip is that of the fastest query.
     """
-    master = _find_master(Path(storage.get_real_path("")))
-    if master is None or _check_setting("master", master, "CHANGELOG_SAVE_MODE", "2"):
+    if _find_checked_mount(Path(storage.get_real_path(""))) is None:
         return None
     query_seconds, change_seconds = [], []
     descriptor = os.open(storage.resolve_path(layout.SCRATCH_DIRECTORY), os.O_RDONLY)
@@ -98,6 +94,13 @@ def can_append_chunks(storage: Storage) -> bool:
         result = subprocess.run(["mfsgetquota", *paths], capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)
         return len(_UNLIMITED_QUOTA.findall(result.stdout)) == 3 * len(paths)
     return False
+
+
+def _find_checked_mount(directory: Path) -> Mount | None:
+    mount = find_mount(directory, read_mount_table())
+    if mount is None or not mount.is_moosefs():
+        return None
+    return None if any((parent / ACCEPTANCE_NAME).exists() for parent in (directory, *directory.parents)) else mount
 
 
 def _find_master(directory: Path) -> _Address | None:
