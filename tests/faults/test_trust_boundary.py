@@ -16,6 +16,7 @@ from partita.control import authentication
 from partita.control.framing import MAX_MESSAGE_SIZE, FrameCodec
 from partita.control.messages import ClientHello, Heartbeat, NotifyJobRequest, WorkerHello
 from partita.control.process import read_engine_version
+from partita.model.version import RESULT_VERSION
 from partita.storage.cluster import load_secret, read_latest_epoch
 from tests.support.cluster import Cluster
 from tests.support.fault_job import SETTINGS, FaultJob
@@ -93,6 +94,14 @@ def test_client_with_another_partita_version_is_refused(cluster: Cluster) -> Non
     with authenticate(cluster) as (connection, codec):
         response = send_and_read_until_closed(connection, codec.encode_frame(ClientHello("0.0.1")))
     assert f"the driver runs Partita {__version__}, not 0.0.1".encode() in response
+
+
+def test_worker_with_another_result_version_is_turned_away(cluster: Cluster) -> None:
+    cluster.start_driver().wait_for_log("became the active driver")
+    hello = WorkerHello(__version__, read_engine_version(), "worker", "host", 1, 1 << 30, result_version=1)
+    with authenticate(cluster) as (connection, codec):
+        response = send_and_read_until_closed(connection, codec.encode_frame(hello))
+    assert f"the driver runs result version {RESULT_VERSION}, not 1".encode() in response
 
 
 def test_worker_with_another_duckdb_version_is_turned_away(cluster: Cluster, tmp_path: Path) -> None:

@@ -15,7 +15,7 @@ from partita.driver.heartbeat_filter import HeartbeatFilter
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.model.record import Record
 from partita.model.status import JobState, JobStatus, WorkerStatus
-from partita.model.version import __version__
+from partita.model.version import RESULT_VERSION, __version__
 from partita.scheduler import events
 from partita.scheduler.leases import SchedulerLoad, SyncRequest
 
@@ -72,6 +72,7 @@ class SchedulerServer:
         versions = [("Partita", __version__, hello.partita_version)]
         if isinstance(hello, messages.WorkerHello):
             versions.append(("DuckDB", self._engine_version, hello.engine_version))
+            versions.append(("result version", str(RESULT_VERSION), str(hello.result_version)))
         for name, own_version, peer_version in versions:
             if peer_version != own_version:
                 return f"the driver runs {name} {own_version}, not {peer_version}. Install one version on all machines."
