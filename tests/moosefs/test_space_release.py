@@ -11,6 +11,7 @@ import pytest
 from partita.storage.cleanup import discard_directory, remove_entries
 from partita.storage.close_pacing import CloseBudget
 from partita.storage.mount import initialize_storage
+from partita.storage.posix import PosixStorage
 from partita.storage.space_release import MIN_TRUNCATED_BYTES
 from tests.support.cluster import wait_until
 from tests.support.intercepted_storage import intercept_once, run_before
@@ -100,13 +101,13 @@ def test_blocked_writes_of_several_processes_leave_a_full_mount_usable(tmp_path,
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=500M", "tmpfs", disk_directory], check=True)
     service, writers, pool = MooseFs(tmp_path / "moosefs"), [], ThreadPoolExecutor(1)
     try:
-        storage = initialize_storage(service.start_local(chunkserver_count=1)[0] / "storage")
-        storage.write_file("scratch/old", b"data")
+        # The master counts 64 MiB for each new chunk, so several files would end the wait before the disk is full.
+        storage = PosixStorage(service.start_local(chunkserver_count=1)[0])
+        storage.create_directory("scratch")
+        storage.create_empty_file("scratch/old")
         storage.write_file("scratch/block", b"0")
-        # The master counts 64 MiB for each new chunk until the usage changes, which would end the last wait early.
-        subprocess.run(["fallocate", "--length=1M", disk_directory / "other"], check=True)
-        wait_until(lambda: os.statvfs(storage.directory).f_bavail, "the master reports free space")
         subprocess.run(["fallocate", "--length=250M", disk_directory / "other"], check=True)  # MooseFS leaves 256 MiB.
+        storage.write_file("scratch/block", b"0")  # An idle chunkserver measures its disk only once a minute.
         wait_until(lambda: not os.statvfs(storage.directory).f_bavail, "the master reports no space")
         for index, kind in enumerate(["task", "task", "record", "record"]):
             arguments = ["-c", WRITER_PROGRAM, f"{storage.directory}/scratch/{index}", kind]
