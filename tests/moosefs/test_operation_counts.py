@@ -135,9 +135,8 @@ def test_checks_of_many_directories_need_no_lookups(instance, crawl_directories,
             assert not may_match_output(source, parse_script(f"COPY (SELECT 1) TO '{root}/out' (FORMAT parquet)"))
 
 
-def test_long_listing_looks_up_no_directory(instance, crawl_directories, monkeypatch):
+def test_long_listing_looks_up_no_directory(instance, crawl_directories):
     service, _ = instance
-    monkeypatch.setattr("partita.files.posix.directories._FRESH_ENTRY_SECONDS", 0)
     prefixes = [f"{path}/" for path in (*crawl_directories, f"{crawl_directories[0]}-x")]
     time.sleep(ENTRY_CACHE_SECONDS)
     initial_count = service.read_operation_counts()["lookup"]

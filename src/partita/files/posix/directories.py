@@ -4,7 +4,6 @@ import errno
 import itertools
 import os
 import stat
-import time
 from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -18,8 +17,6 @@ from partita.model import thresholds
 _THREAD_COUNT = 32
 _MOOSEFS_THREAD_COUNT = 12
 """A mount serves ten requests at a time. Further threads only contend for the GIL."""
-_FRESH_ENTRY_SECONDS = 0.5
-"""The caller has just looked the directories up, and a mount caches their entries for a second by default."""
 _MAX_OPEN_DIRECTORY_COUNT = 256
 _MAX_METADATA_COUNT = 256
 """Of one directory. For a larger one, the second listing by read_metadata costs little for each file."""
@@ -71,7 +68,6 @@ def _prefetch_entries(directories: Sequence[str], is_moosefs: bool) -> Generator
 
     An entry expires after a second, and its lookup would add a third round trip to the two of the directory's listing.
     """
-    stale_at = time.monotonic() + _FRESH_ENTRY_SECONDS
     for parent, group in itertools.groupby(directories, lambda directory: os.path.dirname(directory[:-1])):
         siblings = list(group)
         step = max(_MAX_OPEN_DIRECTORY_COUNT, len(siblings) // _MAX_PARENT_LISTING_COUNT)
@@ -79,7 +75,7 @@ def _prefetch_entries(directories: Sequence[str], is_moosefs: bool) -> Generator
             with ExitStack() as stack:
                 descriptor = None
                 with suppress(OSError):  # _open_directory reports it.
-                    if len(batch) >= _THREAD_COUNT and is_moosefs and time.monotonic() >= stale_at:
+                    if len(batch) >= _THREAD_COUNT and is_moosefs:
                         next(stack.enter_context(os.scandir(parent or ".")), None)  # As in hold_listing.
                         stack.callback(os.close, descriptor := os.open(parent or ".", os.O_PATH))
                 for directory in batch:
