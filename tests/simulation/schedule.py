@@ -63,11 +63,13 @@ def run_schedule(
     has_leases: bool = False,
     has_slow_writes: bool = False,
     has_synced_changes: bool = False,
+    has_lost_records: bool = False,
 ) -> ScheduleResult:
     with create_world(seed, is_verbose) as world, use_leases() if has_leases else nullcontext():
         violation, world.has_request_digests = None, has_digests
         world.has_functions, world.has_slow_writes = has_functions, has_slow_writes
         world.has_recursion, world.has_backlog = has_recursion, has_backlog
+        world.has_lost_records = has_lost_records
         if has_backlog:
             world.config = replace(world.config, slots_per_batched_task=1)
         if has_prefixes:

@@ -160,6 +160,8 @@ class TableSchedule:
         faults = [self._pause_process, self._kill_process, self._kill_clients, self._unmount, self._lose_power]
         faults += [self._drivers.clear, self._rename_table, self._checker.expire_entries, self._remove_job_records]
         faults = [*random.sample(faults, 4), self._start_vacuum]
+        if world.has_lost_records:
+            faults = [self._kill_clients, self._checker.expire_entries, self._remove_job_records, self._start_vacuum]
         if not service.error_probability and self._pause_process not in faults:  # Otherwise one link can outlast it.
             self._checker.retention_seconds = 0.3
 

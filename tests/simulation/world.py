@@ -57,6 +57,8 @@ class World:
         """Until then, a worker with several such attempts reports that its write probe is overdue."""
         self.has_groups = False
         self.has_recursion = False
+        self.has_lost_records = False
+        """The only faults of a table's schedule are those that remove the evidence of a write, or its client."""
         self.has_backlog = False
         self.backlog_ends_at = self.kernel.now + 45
         """Until then, with has_backlog, a driver takes up to seconds for a message."""
