@@ -129,5 +129,6 @@ def lose_commit_intent(seed: int, winner: Cancellation | Failure, delays_revocat
 )
 def test_lost_commit_intent_is_not_published(seed, winner, expected_types):
     assert lose_commit_intent(seed, winner) == expected_types
+    assert lose_commit_intent(seed, winner, delays_revocation=True) == expected_types
     with PLANTED_BUGS["publish_despite_lost_decision"](), pytest.raises(Violation, match=r"P1: .* without a commit"):
         lose_commit_intent(seed, winner, delays_revocation=True)

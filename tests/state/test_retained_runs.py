@@ -237,9 +237,12 @@ def test_real_nodes_refresh_a_table_despite_damaged_runs(corpus, tmp_path_factor
             count_reused_files()
             assert "integrity check failed" in cluster.drivers[0].read_log("retained runs discarded")[-1]["reason"]
             assert damaged_paths and not any(map(os.path.exists, damaged_paths))
+            failure_count = cluster.drivers[0].log_path.read_text().count("integrity check failed")
             assert count_reused_files() > 5
             assert count_reused_files(purge_deleted=True) == 0
             assert not any(state_directory.glob("run*"))
+    assert cluster.drivers[0].log_path.read_text().count("integrity check failed") == failure_count
+    assert_no_integrity_failure(cluster.workers)
 
 
 def test_runs_stay_few_and_small_under_a_retention_window(corpus):
