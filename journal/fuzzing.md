@@ -159,4 +159,8 @@ variables: 2.38 CPU seconds per query, {'matched': 2379, 'refused': 81, 'refused
 anchors: 1.60 CPU seconds per query, {'matched': 2471, 'refused_if_large': 29}
 ```
 
-Both failed jobs (`variables`, seeds 301059 and 301335) met an invalid cast of a variable that DuckDB did not raise.
+Both failed jobs (`variables`, seeds 301059 and 301335) met an invalid cast that DuckDB did not raise. The second cast a variable.
+
+The first reduces to `INSERT INTO t FROM (FROM p WHERE getvariable('text') <> 'a') SEMI JOIN (FROM p WHERE n::UTINYINT <= 3) ON ...`, with a NULL variable and
+`n = -1`. DuckDB's optimizer folds the left side to nothing and removes the join. Without it, DuckDB fails too, so the outcome is `data_error`. The fuzzer reported
+`failed` because it disabled the optimizer only after the statements that fill tables. For this decision it now disables it before them.

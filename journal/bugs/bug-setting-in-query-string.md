@@ -10,7 +10,10 @@ comment ending in U+00A0 was refused.
 **Fix.** Constant strings are parsed too, at any depth. A comment now reaches to the end of its line.
 
 A computed string escaped that, and so did a call that the binder evaluates, as in `range(current_setting('threads'))` or `LIMIT`. Each query is now also bound
-under a macro that hides the other settings (`binding/setting_reads.py`). One form remains unseen: `system.main.current_setting` in the argument of a table function or in `LIMIT`,
-except in a variable whose text has the call.
+under a macro that hides the other settings (`binding/setting_reads.py`). A call that names the catalog, as `system.main.current_setting`, bypasses that macro, so it is
+checked in each syntax tree that the replacement of readers visits, which includes computed strings. It remains unseen only in the argument of a table function or in `LIMIT`,
+within a string that a macro with parameters passes to `query()`.
+
+A script's own macro named `current_setting` also replaced the job's time zone by its result. The planner's calls now name the catalog.
 
 **Test.** `tests/planner/test_script_dependencies.py`.

@@ -9,6 +9,6 @@
 **Fix.** In a join that is not inner, it stays a condition.
 
 **What failed.** The same for an inner join moved the cast into a filter, which also failed beside an empty side, where [the key is guarded](bug-join-key-with-empty-side.md). That case is
-in `tests/known_issues/test_sql.py`. The fuzzer's seed 301059 still fails. Its invalid cast is of a column, in a filter below a semi join, and was not reduced.
+in `tests/known_issues/test_sql.py`. Seed 301059 was [a fault of the fuzzer](../fuzzing.md).
 
 **Test.** `test_comparison_of_two_variables_is_not_evaluated_without_a_matching_key` in `tests/planner/test_computed_variables.py`.

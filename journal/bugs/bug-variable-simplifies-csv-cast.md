@@ -14,8 +14,8 @@ and it folds an operator with NULL, which removes a column from the scan. Partit
 | Fail at run time for 0, 1 and NULL by a rule on the bound plan | It would hit a NULL watermark in `WHERE`, and would have to repeat DuckDB's pruning of unused columns. |
 | **Let DuckDB optimize the query for each such value, and fail at run time for those that change the reader** | Chosen (`duckdb_adapter/variable_guards.py`). The check is a filter in the variable's own query, so it also runs if the scan drops every row. |
 
-**Limits.** Three cases fail for more values than necessary. An expression such as `v - 4` is checked for 0, 1 and NULL whenever a cast
-shares its select list. Of a combination of two variables, only the first is checked. Above 64 combinations, none is tried.
+**Limits.** Three cases fail for more values than necessary. An expression such as `v - 4` is checked for 0 and 1 whenever some
+select list [can become one of casts](bug-variable-guard-misjudges-casts.md). Of a combination of two variables, only the first is checked. Above 64 combinations, none is tried.
 
 **Cost.** Up to 63 more optimizations of a query that has such a variable, and a CSV input with a cast or `ignore_errors`. Not timed.
 

@@ -147,7 +147,8 @@ class DifferentialCheck:
                     return self.check_seed(seed)  # Without that check, the job must round as DuckDB does.
             status: Status = "failed"
             if isinstance(error, PermanentTaskError) and _DATA_ERROR.search(str(error)) and UNGUARDED in script:
-                succeeds = run_alternative(query, WITHOUT_OPTIMIZER, self._alternative_path)
+                unoptimized_query = replace(query, setup=WITHOUT_OPTIMIZER + query.setup)
+                succeeds = run_alternative(unoptimized_query, "", self._alternative_path)
                 status = "failed" if succeeds else "data_error"
             elif isinstance(error, PermanentTaskError | PlanningError) and _reports_loss(str(error), query):
                 status = "lossy_input"

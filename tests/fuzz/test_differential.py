@@ -112,9 +112,13 @@ def test_patching_a_missing_constant_is_an_error() -> None:
 
 
 @pytest.mark.parametrize(("value", "status"), [("1", "failed"), ("x", "data_error")])
-def test_cast_error_is_tolerated_only_if_duckdb_fails_without_its_optimizer(tmp_path, monkeypatch, value, status):
+@pytest.mark.parametrize("is_in_setup", [False, True])
+def test_cast_error_is_tolerated_only_if_duckdb_fails_without_its_optimizer(
+    tmp_path, monkeypatch, value, status, is_in_setup
+):
     check = DifferentialCheck("joins", 0, tmp_path)
-    query = Query("", f"SELECT {UNGUARDED}('{value}'::INTEGER) AS number")
+    sql = f"SELECT id FROM (SELECT 1 AS id, {UNGUARDED}(text::INTEGER) FROM (VALUES ('{value}')) t(text))"
+    query = Query(f"CREATE TABLE ids AS {sql};", "FROM ids") if is_in_setup else Query("", sql)
     monkeypatch.setattr(check, "_generate_valid_query", lambda _: query)
     monkeypatch.setattr(check, "_run_job", mock.Mock(side_effect=PermanentTaskError("Conversion Error")))
     assert check.check_seed(1).status == status

@@ -9,7 +9,7 @@ from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from tests.support.in_process_cluster import InProcessCluster
 from tests.support.inline import run_script
-from tests.support.known_issues import mark_known_issue
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.oracle import assert_matches_duckdb
 
 
@@ -59,3 +59,28 @@ def test_invalid_cast_of_a_variable_in_an_inner_join_without_a_match(tmp_path):
     with duckdb.connect() as connection:
         assert connection.execute(setup + query).fetchall() == []
     run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+
+
+@mark_known_issue("DuckDB merges a term with a variable and an equal term with a constant")
+def test_ignore_errors_keeps_a_row_if_a_variable_makes_a_term_redundant(tmp_path):
+    (path := tmp_path / "input.csv").write_text("language,score\nen,2\nen,x\nde,3\n")
+    setup = "CREATE TABLE codes AS SELECT 'en' AS code; SET VARIABLE code = (SELECT code FROM codes);"
+    rows = f"read_csv('{path}', ignore_errors = true, types = {{score: 'INT'}})"
+    query = f"SELECT language FROM {rows} WHERE language = getvariable('code') OR (language = 'en' AND score > 1)"
+    with duckdb.connect() as connection:
+        expected_rows = connection.execute(setup + query).fetchall()
+    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    with expect_known_issue():
+        assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows
+
+
+@mark_known_issue("no sample value replaces the placeholder of a struct")
+def test_filter_by_a_struct_variable_stops_the_cast_of_a_csv_reader(tmp_path):
+    (path := tmp_path / "input.csv").write_text("id,price\n1,2.50\n")
+    setup = "CREATE TABLE limits AS SELECT 5 AS high; SET VARIABLE limits = (SELECT limits FROM limits);"
+    query = f"SELECT x FROM (SELECT id, price::INT AS x FROM '{path}') WHERE id < getvariable('limits').high"
+    with duckdb.connect() as connection:
+        expected_rows = connection.execute(setup + query).fetchall()
+    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    with expect_known_issue():
+        assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows

@@ -126,10 +126,30 @@ def test_variable_that_reads_the_state_of_the_client_is_refused(value, message):
 
 
 @pytest.mark.parametrize(
-    "query", ["FROM range(current_setting('threads'))", "FROM pages LIMIT current_setting('threads')"]
+    "query",
+    [
+        "FROM range(current_setting('threads'))",
+        "FROM pages LIMIT current_setting('threads')",
+        "FROM range(system.main.current_setting('threads'))",
+        "FROM pages LIMIT SYSTEM.current_setting('thr' || 'eads')",
+        "FROM query('FROM range(system.main.current_' || $$setting('threads'))$$)",
+    ],
 )
 def test_setting_that_the_binder_evaluates_is_refused(query):
     assert_refused(PAGES, query, "describes a single process")
+
+
+def test_qualified_setting_in_a_macro_is_refused():
+    macro = "CREATE MACRO thread_count() AS system.main.current_setting('threads')"
+    assert_refused(macro, "FROM range(thread_count())", "describes a single process")
+
+
+def test_qualified_setting_that_affects_results_is_read():
+    assert_matches_duckdb("SET TimeZone = 'Asia/Tokyo'", "FROM range(length(system.current_setting('TimeZone')))")
+
+
+def test_macro_named_current_setting_does_not_change_the_settings_of_the_job():
+    assert_matches_duckdb("CREATE MACRO current_setting(name) AS 3", "FROM range(current_setting('threads'))")
 
 
 def test_computed_query_reads_a_setting_that_affects_results():

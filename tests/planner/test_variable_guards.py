@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import PermanentTaskError, UnsupportedQueryError
 from tests.support.inline import run_script
 from tests.support.oracle import assert_same_output, run_in_duckdb
 
@@ -45,6 +45,15 @@ def assert_matches_duckdb(script):
         (f"SELECT id, quantity > {FIRST} AS x, quantity < {SECOND} AS y FROM {LENIENT_PRICES}", ["NULL"] * 2, [0, 1]),
         (f"SELECT id, quantity > TRY_CAST({FIRST} AS TINYINT) AS x FROM {LENIENT_PRICES}", [300], [1]),
         (f"SELECT id, quantity > {FIRST} AS x FROM {LENIENT_PRICES} WHERE id = 2", ["NULL"], [1]),
+        (f"SELECT (id + {FIRST})::VARCHAR AS x FROM {PRICES}", [0], [1]),
+        (f"SELECT (id * ({FIRST} - 4))::VARCHAR AS x FROM {PRICES}", [5], [1]),
+        (f"SELECT x::VARCHAR AS y FROM (SELECT id * ({FIRST} - 4) AS x FROM {PRICES})", [5], [1]),
+        (f"SELECT x FROM (SELECT price::INT * ({FIRST} - 4) AS x, id / 2 AS y FROM {PRICES})", [5], [1]),
+        (
+            f"SELECT x, y, z + {SECOND} FROM (SELECT price::INT x, id + ({FIRST} - 4) y, id + id z FROM {PRICES})",
+            [4, "NULL"],
+            [1, 2],
+        ),
     ],
 )
 def test_value_that_changes_the_reading_fails_the_job(query, unsafe_values, safe_values):
@@ -66,7 +75,64 @@ def test_value_that_changes_the_reading_fails_the_job(query, unsafe_values, safe
         f"SELECT price::INT AS x FROM read_csv({PRICES}, filename = true) WHERE filename LIKE '%' || {FIRST} || '%'",
         f"SELECT id FROM {LENIENT_PRICES} WHERE quantity > {FIRST}",
         f"SELECT *, quantity > {FIRST} AS x FROM {LENIENT_PRICES}",
+        f"SELECT id + coalesce({FIRST}, 0) AS x, id / 2 AS y FROM {PRICES}",
+        f"SELECT id * ({FIRST} - 1) AS x, id * price AS y FROM {PRICES}",
+        f"SELECT id FROM {LENIENT_PRICES} WHERE quantity BETWEEN {FIRST} AND {SECOND} OR {FIRST} IN (id, quantity)",
+        f"SELECT id FROM {LENIENT_PRICES} WHERE {FIRST} BETWEEN id AND quantity",
+        f"SELECT id FROM read_csv({PRICES}, ignore_errors = true) WHERE {FIRST}::TEXT IN ('1', quantity) AND id > 0",
+        f"SELECT price::INT AS x FROM {PRICES} WHERE {FIRST} IN (1, id)",
     ],
 )
 def test_value_that_changes_nothing_is_accepted(query, value):
     assert_matches_duckdb(format_script(query, value))
+
+
+@pytest.mark.parametrize(
+    "items",
+    [
+        f"(id + {FIRST})::VARCHAR AS a, (id * {FIRST})::VARCHAR AS b",
+        f"(id + ({FIRST} - 1))::INT AS a, (id * ({FIRST} - 1))::INT AS b",
+        f"(id + {FIRST})::VARCHAR AS a, {FIRST} AS b",
+        f"(id + {FIRST})::VARCHAR AS a, (id + {FIRST})::INT AS b",
+    ],
+)
+def test_variable_may_occur_twice_beside_a_cast(items):
+    assert_matches_duckdb(format_script(f"SELECT price::INT AS x, {items} FROM {PRICES}", 4))
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        f"id < {FIRST}",
+        f"id >= {FIRST} - 3 AND id < 3",
+        f"id BETWEEN {SECOND} AND {FIRST}",
+        f"x < {FIRST}",
+        f"day < {FIRST}",
+        f"day < {FIRST} AND id < {FIRST}",
+        "id / 2 < getvariable('mean')",
+        "quantity <> getvariable('text')",
+        "list_contains(getvariable('list'), id)",
+        "id::VARCHAR < getvariable('date')::VARCHAR",
+    ],
+)
+def test_filter_above_a_cast_is_pushed_down_as_with_a_constant(condition):
+    values = {"mean": "avg(first)", "text": "'x'", "list": "[1, 3]", "date": "DATE '2020-01-01'"}
+    variables = "".join(f"SET VARIABLE {name} = (SELECT {value} FROM numbers);" for name, value in values.items())
+    query = f"SELECT x FROM (SELECT id, day, quantity, price::INT AS x FROM {PRICES}) WHERE {condition}"
+    assert_matches_duckdb(format_script(query, 4, 1).replace("COPY", f"{variables} COPY"))
+
+
+def test_zero_is_accepted_with_too_many_variables_to_probe():
+    variables = "".join(f"SET VARIABLE v{index} = (SELECT min(n) FROM numbers);" for index in range(4))
+    sums = ", ".join(f"id + getvariable('v{index}') AS sum{index}" for index in range(4))
+    copy = f"COPY (SELECT id / 2 AS half, {sums} FROM {PRICES}) TO 'output' (FORMAT parquet)"
+    assert_matches_duckdb(f"CREATE TABLE numbers AS FROM range(3) t(n); {variables} {copy}")
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [f"{FIRST} IN (4, quantity)", f"4 IN (quantity, {FIRST})", f"{FIRST} NOT BETWEEN 5 AND quantity"],
+)
+def test_implicit_comparison_of_a_variable_and_a_constant_is_refused(condition):
+    with pytest.raises(UnsupportedQueryError, match="a condition on a variable from a table alone"):
+        run_script(format_script(f"SELECT id FROM {LENIENT_PRICES} WHERE {condition}", 4))

@@ -53,6 +53,7 @@ from partita.duckdb_adapter.script import Script, SetupStatement, format_redefin
 from partita.duckdb_adapter.session_settings import capture_settings, copy_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
+from partita.duckdb_adapter.variable_casts import remove_stopped_casts
 from partita.duckdb_adapter.variable_guards import find_variable_guards
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
@@ -332,6 +333,10 @@ class _ScriptBinder:
         binder.run_statement("ROLLBACK")
         if self._variables.has_variables:
             assume_values = self._variables.assume_values
+            bound_queries = [
+                remove_stopped_casts(sql, query, tables, binder, self._variables.assume_sample)
+                for sql, query in zip(queries, bound_queries, strict=True)
+            ]
             bound_queries = [
                 replace(query, variable_guards=find_variable_guards(sql, query, tables, binder, assume_values))
                 for sql, query in zip(queries, bound_queries, strict=True)

@@ -167,6 +167,16 @@ class TableVariables:
         finally:
             self._binder.run_statement("ROLLBACK")
 
+    @contextmanager
+    def assume_sample(self, texts: Sequence[str]) -> Iterator[None]:
+        """Like assume_values. Each variable is the first of texts that its type accepts, or stays a placeholder."""
+        with self.assume_values({}):
+            for item in self._variables.values():
+                value = f"coalesce({', '.join(f'TRY_CAST({quote_string(text)} AS {item.type})' for text in texts)})"
+                if self._binder.evaluate_expression(f"{value} IS NOT NULL"):
+                    self._define_constant(item, value)
+            yield
+
     def _define_constant(self, variable: _Variable, value_sql: str) -> None:
         self._binder.run_statement(f"SET VARIABLE {variable.macro_name} = {value_sql}")
         self._define_macro(variable, f"system.main.getvariable('{variable.macro_name}')")

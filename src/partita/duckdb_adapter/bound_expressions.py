@@ -261,7 +261,7 @@ class ExpressionReader:
         """DuckDB casts the values of an IN or ANY subquery as if TimeZone were UTC."""
         if source_type == NULL.type or count_zoned_types(source_type) == count_zoned_types(target_type):
             return
-        if self.binder.evaluate_expression("current_setting('TimeZone') NOT IN ('UTC', 'Etc/UTC')"):
+        if self.binder.evaluate_expression("system.main.current_setting('TimeZone') NOT IN ('UTC', 'Etc/UTC')"):
             raise UnsupportedQueryError(
                 f"This implicit cast from {source_type} to {target_type}",
                 "DuckDB would ignore TimeZone in it",

@@ -48,11 +48,13 @@ def find_reader_casts(
         raise refuse_cast("a CSV column", "the value of a variable decides whether DuckDB casts the file's text")
     if bounds and any(source.generated_column_names for source in csv_sources.values()) and _filters_by_variable(plan):
         bounds = replace(bounds, max_scan_count=sys.maxsize)  # In EXPLAIN, no reader absorbs a filter on a placeholder.
+    select_lists = [node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
+    if bounds and any(str(items).count(VARIABLE_PREFIX) > 1 and _find_uniform_casts(items) for items in select_lists):
+        bounds = replace(bounds, max_scan_count=sys.maxsize)  # In EXPLAIN, a repeated placeholder stops each cast.
     if bounds == CastBounds(0, 0):
         return {}
     # in_clause replaces a long IN list by a join, which stops a cast. A reader absorbs its file filters before that.
     casts = _find_optimized_casts(query, plan, csv_sources, binder, (*TABLE_ONLY_OPTIMIZERS, "in_clause"))
-    select_lists = [node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
     if (
         any(casts.values())
         and _IN_LIST.search(str(select_lists))
@@ -85,7 +87,7 @@ def _filters_by_variable(plan: Json) -> bool:
     return VARIABLE_PREFIX in str(list(conditions))
 
 
-def is_constant_variable(expression: Json) -> bool:
+def is_constant_variable(expression: Json | list[Json]) -> bool:
     return not _find_references(expression) and VARIABLE_PREFIX in str(expression)
 
 
@@ -152,15 +154,34 @@ def _find_optimized_casts(
         for node in nodes
         if node["type"] == "LOGICAL_PROJECTION" and node["children"][0].get("table_index") in scan_indexes
     }
-    casts = {}
-    for node in walk_plan(optimized):
-        if node["type"] == "LOGICAL_PROJECTION" and (by_reference := _find_uniform_casts(node["expressions"])):
-            scan, columns = _trace_columns(node["children"][0], csv_sources, subquery_indexes)
+    casts, bound_indexes = {}, {node.get("table_index") for node in nodes}
+    for node in (node for node in walk_plan(optimized) if node["type"] == "LOGICAL_PROJECTION"):
+        select_list, (child,) = node["expressions"], node["children"]
+        if _is_projection_of_variables(child) and child["table_index"] not in bound_indexes:
+            # The optimizer computes a repeated placeholder once, in a new projection. A constant needs none.
+            select_list, (child,) = _replace_references(select_list, child["expressions"]), child["children"]
+        if by_reference := _find_uniform_casts(select_list):
+            scan, columns = _trace_columns(child, csv_sources, subquery_indexes)
             if columns:
                 pairs = {(columns[index], cast) for index, cast in by_reference.items()}
                 used_columns = [column for column, _ in pairs]
                 casts[scan["table_index"]] = {c: cast for c, cast in pairs if cast and used_columns.count(c) == 1}
     return casts
+
+
+def _is_projection_of_variables(node: Json) -> bool:
+    items = node["expressions"] if node["type"] == "LOGICAL_PROJECTION" else []
+    return {is_constant_variable(item) for item in items if item["type"] != "BOUND_REF"} == {True}
+
+
+def _replace_references(node: Any, expressions: Sequence[Json]) -> Any:
+    match node:
+        case {"type": "BOUND_REF", "index": index}:
+            return expressions[index]
+        case dict():
+            keys = node.keys() - {"lambda_expr", "function_data"}  # These refer to other scopes.
+            return node | {key: _replace_references(node[key], expressions) for key in keys}
+    return [_replace_references(child, expressions) for child in node] if isinstance(node, list) else node
 
 
 def refuse_cast(operand: str, reason: str) -> UnsupportedQueryError:

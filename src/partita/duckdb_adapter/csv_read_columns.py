@@ -2,10 +2,11 @@
 
 from collections.abc import Iterator, Mapping
 from itertools import dropwhile
+from typing import Any
 
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.csv_cast_bounds import walk_plan
-from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS, has_variable_condition
+from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS, has_variable_condition, is_constant_variable
 from partita.duckdb_adapter.types import Json
 from partita.ir.context import PlanContext
 from partita.ir.expressions import find_attributes
@@ -15,6 +16,7 @@ from partita.model.plan import Source
 
 _DISABLED_OPTIMIZERS = (*TABLE_ONLY_OPTIMIZERS, "top_n_window_elimination")
 """Over a table, the last one moves the columns that a QUALIFY only returns to a second scan."""
+_IMPLICIT_COMPARISON_TYPES = ("COMPARE_IN", "COMPARE_NOT_IN", "COMPARE_BETWEEN", "COMPARE_NOT_BETWEEN")
 
 
 def find_read_columns(query: str, sources: Mapping[str, Source], binder: Binder) -> dict[int, frozenset[str]]:
@@ -27,7 +29,7 @@ def find_read_columns(query: str, sources: Mapping[str, Source], binder: Binder)
         return {}
     (bound_plan,) = binder.serialize_plan(query)["plans"]
     bound_indexes = dict(_list_scans(bound_plan, sources)).keys()
-    if bound_indexes and has_variable_condition(bound_plan):
+    if bound_indexes and (has_variable_condition(bound_plan) or _has_implicit_variable_condition(bound_plan)):
         raise UnsupportedQueryError(
             "With ignore_errors, a condition on a variable from a table alone",
             "the value of a variable decides which columns DuckDB reads, and so which rows it drops",
@@ -61,6 +63,28 @@ def refuse_extra_columns(root: Operator, context: PlanContext) -> Operator:
                 "remove the expression, join or ORDER BY that names it, or read it as VARCHAR",
             )
     return root
+
+
+def _has_implicit_variable_condition(node: Any) -> bool:
+    """Whether an IN or BETWEEN compares a variable with a constant, in an expression whose columns can be invalid."""
+    match node:
+        case {"expression_class": _}:
+            items = list(_walk_expressions(node))
+            comparisons = (item["children"] for item in items if item["type"] in _IMPLICIT_COMPARISON_TYPES)
+            pairs = ([value, other] for value, *others in comparisons for other in others)
+            column_types = {item["return_type"]["id"] for item in items if item["type"] == "BOUND_REF"}
+            return bool(column_types - {"VARCHAR"}) and any(map(is_constant_variable, pairs))
+        case dict() | list():
+            return any(map(_has_implicit_variable_condition, node.values() if isinstance(node, dict) else node))
+    return False
+
+
+def _walk_expressions(node: Any) -> Iterator[Json]:
+    if isinstance(node, dict) and "expression_class" in node:
+        yield node
+    if isinstance(node, dict | list):
+        for child in node.values() if isinstance(node, dict) else node:
+            yield from _walk_expressions(child)
 
 
 def _list_scans(plan: Json, sources: Mapping[str, Source]) -> Iterator[tuple[int, frozenset[str]]]:

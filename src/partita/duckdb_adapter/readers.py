@@ -11,6 +11,7 @@ from partita.duckdb_adapter.macro_overloads import MacroOverload, split_overload
 from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call, quote_identifiers, split_argument
 from partita.duckdb_adapter.reader_options import infer_reader_name
+from partita.duckdb_adapter.references import check_system_setting_call
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.types import Json
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, check_virtual_columns
@@ -88,6 +89,7 @@ class ReaderReplacer:
             return [self._visit(item, edits, table_names, has_outer_query) for item in node]
         if not isinstance(node, dict):
             return node
+        check_system_setting_call(node)
         if "cte_map" in node:
             table_names |= {fold_case(entry["key"]) for entry in node["cte_map"]["map"]}
         if node.get("type") == "TABLE_FUNCTION" and fold_case(node["function"]["function_name"]) in self.reader_names:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.session_settings import check_readable_setting
 from partita.duckdb_adapter.types import Json
 from partita.model.identifiers import fold_case
 
@@ -69,7 +70,7 @@ def find_references(queries: Iterable[str], binder: Binder) -> References:
         table_function_names=frozenset(map(_get_function_name, table_calls)),
         variable_names=frozenset(map(_get_name_argument, variable_calls)),
         setting_names=frozenset(_get_name_argument(c) for c in calls if _get_function_name(c) == "current_setting"),
-        has_system_getvariable=any(fold_case(call["qualified_name"]["path"][0]) == "system" for call in variable_calls),
+        has_system_getvariable=any(map(_names_system_catalog, variable_calls)),
         has_from=bool(tables or table_calls) or "SHOW_REF" in types,
         has_try="OPERATOR_TRY" in types,
         query_texts=frozenset(
@@ -82,6 +83,16 @@ def list_nested_references(references: Iterable[References], binder: Binder) -> 
     """Returns those of the query_texts of references, at any depth."""
     nested = [find_references([text], binder) for item in references for text in item.query_texts]
     return nested and nested + list_nested_references(nested, binder)
+
+
+def check_system_setting_call(node: Json) -> None:
+    """No macro can intercept a call that names the catalog system, and the plan omits one in LIMIT or range()."""
+    if "function_name" in node and _get_function_name(node) == "current_setting" and _names_system_catalog(node):
+        check_readable_setting(_get_name_argument(node) or "a computed name")
+
+
+def _names_system_catalog(call: Json) -> bool:
+    return fold_case(call["qualified_name"]["path"][0]) == "system"
 
 
 def _get_function_name(call: Json) -> str:

@@ -69,6 +69,6 @@ def capture_settings(binder: Binder, names: Iterable[str]) -> tuple[str, ...]:
     """Returns SET statements that give another connection the current values of these settings."""
     unique_names = list(dict.fromkeys((*MACHINE_SETTINGS, *map(str.lower, names))))
     (values,) = binder.run_statement(
-        f"SELECT {', '.join(f'current_setting({name!r})::VARCHAR' for name in unique_names)}"
+        f"SELECT {', '.join(f'system.main.current_setting({name!r})::VARCHAR' for name in unique_names)}"
     )
     return tuple(f"SET {name} = {quote_string(value)}" for name, value in zip(unique_names, values, strict=True))

@@ -58,26 +58,34 @@ def find_variable_guards(
         return ()
     (plan,) = binder.serialize_plan(sql)["plans"]
     scanned_sources = [sources[name] for name in _list_scans(plan, sources).values()]
-    select_lists = (node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION")
-    cast_lists = list(filter(contains_column_cast, select_lists))
-    if not any(source.skips_invalid_rows or cast_lists for source in scanned_sources):
+    select_lists = _list_select_lists(plan)
+    has_cast = contains_column_cast(select_lists) or any(_may_be_column_cast(x) for xs in select_lists for x in xs)
+    if not any(source.skips_invalid_rows or has_cast for source in scanned_sources):
         return ()
 
     def changes_reads(values: Mapping[int, int | None]) -> bool:
         with assume_values(values):
             return not _has_equal_reads(sql, query, sources, binder)
 
+    def may_get_cast_list(values: Mapping[int, int | None]) -> bool:
+        with assume_values(values):
+            return _may_get_cast_list(sql, binder)
+
     operands = list(_list_operands(plan))
-    unsafe_values = _find_unsafe_values(operands, changes_reads)
-    # No probe can tell which value of its variables makes another expression 0, 1 or NULL.
-    cast_operands = [item for item in _list_operands(cast_lists) if len(item.values) > 1]
+    # A NULL can prune the item that keeps a list from consisting of casts.
+    null_values = [{i: None} for i in {index for item in operands for index in item.variable_indexes}]
+    may_cast = has_cast and any(map(may_get_cast_list, [{}, *null_values]))
+    unsafe_values = _find_unsafe_values(operands, changes_reads, may_cast)
+    # No probe can tell which value of its variables makes another expression 0 or 1.
+    cast_operands = list(_list_operands(select_lists)) if may_cast else []
     guards = {}
     for item in operands:
         if item.is_variable:
             values = tuple(value for value in item.values if (*item.variable_indexes, value) in unsafe_values)
         else:
-            is_unsafe = item in cast_operands or any(index in item.variable_indexes for index, _ in unsafe_values)
-            values = item.values if is_unsafe else ()
+            found_values = {value for index, value in unsafe_values if index in item.variable_indexes}
+            is_number_unsafe = item in cast_operands or bool(found_values - {None})
+            values = tuple(value for value in item.values if (found_values if value is None else is_number_unsafe))
         if values:
             expression: Any = bound.decode_node(item.expression, bound.Expression)  # type: ignore[arg-type]
             guards[str(item)] = VariableGuard(expression, item.variable_indexes, values)
@@ -85,7 +93,7 @@ def find_variable_guards(
 
 
 def _find_unsafe_values(
-    operands: list[_Operand], changes_reads: Callable[[Mapping[int, int | None]], bool]
+    operands: list[_Operand], changes_reads: Callable[[Mapping[int, int | None]], bool], may_cast: bool
 ) -> set[tuple[int, int | None]]:
     """Returns a variable and its value from each combination for which changes_reads is true."""
     candidates: dict[int, dict[int | None, None]] = {}
@@ -94,7 +102,7 @@ def _find_unsafe_values(
             candidates.setdefault(index, {}).update(dict.fromkeys(item.values))
     choices = [[(index, value) for value in values] for index, values in candidates.items()]
     if prod(len(pairs) + 1 for pairs in choices) > _MAX_PROBE_COUNT:
-        return {pair for pairs in choices for pair in pairs}
+        return {pair for pairs in choices for pair in pairs if may_cast or pair[1] is None}
     unsafe_values: set[tuple[int, int | None]] = set()
     combinations = ([pair for pair in pairs if pair] for pairs in product(*([None, *pairs] for pairs in choices)))
     for pairs in sorted(filter(None, combinations), key=len):
@@ -118,6 +126,41 @@ def _has_equal_reads(sql: str, query: BoundQuery, sources: Mapping[str, Source],
         )
     except PlanningError:
         return False
+
+
+def _may_get_cast_list(sql: str, binder: Binder) -> bool:
+    """Whether the removal of x + 0 and x * 1 can leave a select list of only casts and columns, as a reader needs."""
+    try:
+        plan = binder.optimize_query(sql, TABLE_ONLY_OPTIMIZERS)
+    except PlanningError:
+        return True
+    return any(
+        any(map(_may_be_column_cast, items))
+        and all(_simplify_item(item)["type"] in ("BOUND_REF", "OPERATOR_CAST") for item in items)
+        for items in _list_select_lists(plan)
+    )
+
+
+def _may_be_column_cast(item: Json) -> bool:
+    item = _simplify_item(item)
+    if item["type"] != "OPERATOR_CAST":
+        return False
+    return _simplify_item(item["children"][0])["type"] == "BOUND_REF" or _may_be_column_cast(item["children"][0])
+
+
+def _simplify_item(item: Json) -> Json:
+    """Removes the outer integer operators that have an operand of variables."""
+    match item:
+        case {"qname": {"path": [*_, name]}, "return_type": {"id": type_name}, "children": [left, right]} if (
+            name in _SIMPLIFIED_VALUES and type_name in _INTEGER_NAMES
+        ):
+            if is_constant_variable(left) != is_constant_variable(right):
+                return _simplify_item(right if is_constant_variable(left) else left)
+    return item
+
+
+def _list_select_lists(plan: Json) -> list[list[Json]]:
+    return [node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
 
 
 def _list_scans(plan: Json, sources: Mapping[str, Source]) -> dict[int, str]:

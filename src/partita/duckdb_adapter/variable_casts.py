@@ -1,0 +1,43 @@
+"""Corrects the casts of CSV readers for the difference between a variable's placeholder and a constant.
+
+A placeholder can raise an error, so DuckDB does not push a filter on it below a projection. A filter on a constant
+reaches the scan, where it stops the reader's casts.
+"""
+
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager, suppress
+from dataclasses import replace
+
+from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.bound_query import BoundQuery
+from partita.duckdb_adapter.csv_cast_bounds import CastBounds, walk_plan
+from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS, find_reader_casts
+from partita.model.errors import PlanningError
+from partita.model.plan import Source
+
+_SAMPLES = (
+    ("3", "[3]", "true", "04:05:06", "00000000-0000-0000-0000-000000000003"),
+    ("1901-02-03", "-43"),
+    ("2101-02-03", "1000003", "109"),
+)
+"""A variable takes the first text that its type accepts. One sample can contradict another term of its filter."""
+
+
+def remove_stopped_casts(
+    sql: str,
+    query: BoundQuery,
+    sources: Mapping[str, Source],
+    binder: Binder,
+    assume_sample: Callable[[Sequence[str]], AbstractContextManager[None]],
+) -> BoundQuery:
+    """query is the binding of sql. A scan keeps its casts unless it has none under some sample."""
+    csv_sources = {name: source for name, source in sources.items() if source.casts_text}
+    for texts in _SAMPLES if any(query.reader_casts.values()) else ():
+        with suppress(PlanningError), assume_sample(texts):
+            casts = find_reader_casts(sql, csv_sources, binder, CastBounds(0, sys.maxsize))
+            plan = binder.optimize_query(sql, (*TABLE_ONLY_OPTIMIZERS, "cte_inlining"))
+            scan_indexes = {node["table_index"] for node in walk_plan(plan) if node["type"] == "LOGICAL_GET"}
+            kept_casts = {i: item for i, item in query.reader_casts.items() if i in casts or i not in scan_indexes}
+            query = replace(query, reader_casts=kept_casts)
+    return query
