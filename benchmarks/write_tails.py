@@ -5,7 +5,6 @@ of a stopped attempt are still written. It prints the stage's seconds and the ex
 """
 
 import argparse
-import itertools
 import tempfile
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -21,13 +20,11 @@ from partita.scheduler import events
 from partita.scheduler.commands import StopAttempt
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, TIMER_SECONDS, FakeCluster, get_task_id
-from tests.scheduler.test_write_pacing import finish_key_stages
 
 WORKER_COUNT, SLOT_COUNT, SERVER_COUNT = 400, 2, 60
 SERVER_RATE, CHUNK_SIZE, FILE_SIZE = 200, 67, 136
 """In MB/s and MB."""
-PREFETCH_SECONDS, COMPUTE_SECONDS, UNCACHED_SECONDS, TAKEOVER_SECONDS = 18, 3.5, 4.5, 8
-CONFIG = replace(TEST_CONFIG, is_storage_remote=True, changes_per_second=750)
+COMPUTE_SECONDS, UNCACHED_SECONDS, TAKEOVER_SECONDS = 3.5, 4.5, 8
 SLOW_RATES = {
     "equal": [],
     "two at 59 MB/s": [59, 59],
@@ -74,20 +71,18 @@ class Servers:
         self._is_avoided = (self._grace_seconds > 0) & ((self._grace_seconds > 0).mean() <= 0.2)
 
 
-def run_stage(scenario: str, load_ratio: float, is_paced: bool, fault_seconds: float, seed: int) -> tuple[float, float]:
+def run_stage(scenario: str, load_ratio: float, fault_seconds: float, seed: int) -> tuple[float, float]:
     generator = np.random.default_rng(seed)
     servers = Servers(SLOW_RATES[scenario], load_ratio, generator)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        config = replace(CONFIG, min_paced_task_count=CONFIG.min_paced_task_count if is_paced else 1 << 30)
-        cluster = FakeCluster(Path(directory), config)
+        cluster = FakeCluster(Path(directory), replace(TEST_CONFIG, is_storage_remote=True))
         for index in range(WORKER_COUNT):
             cluster.add_worker(f"worker{index}", SLOT_COUNT)
         task_count, settings = WORKER_COUNT * SLOT_COUNT, JobSettings(task_size_bytes=1)
         plan = plans.build_fetch_plan()
         plan = replace(plan, exchanges=(replace(plan.exchanges[0], estimated_bytes=1 << 30),))
         executor = cluster.submit_job(plan, "job", task_count, 1, settings)
-        cluster.run_to_set("stage0")
-        finish_key_stages(cluster, PREFETCH_SECONDS)
+        cluster.run_to_set("stage1")
         started_at, writes, finished_ids, execute_task = cluster.now, {}, set(), executor.execute_task
         executor.execute_task = lambda task, key: replace(
             execute_task(task, key), metrics=TaskMetrics(wall_seconds=cluster.now - writes[key].started_at)
@@ -141,14 +136,14 @@ def main() -> None:
         "--load-ratios", nargs="+", type=float, default=[1000, 2], help="the master's CS_HEAVY_LOAD_RATIO_THRESHOLD"
     )
     args = parser.parse_args()
-    print(f"| Load ratio | Paced | {' | '.join(SLOW_RATES)} |\n|{'---|' * (len(SLOW_RATES) + 2)}")
+    print(f"| Load ratio | {' | '.join(SLOW_RATES)} |\n|{'---|' * (len(SLOW_RATES) + 1)}")
     with ProcessPoolExecutor(4) as pool:
-        for options in itertools.product(args.load_ratios, (False, True)):
-            cases = [(name, *options, args.fault_seconds, seed) for name in SLOW_RATES for seed in range(args.seeds)]
+        for load_ratio in args.load_ratios:
+            cases = [(name, load_ratio, args.fault_seconds, seed) for name in SLOW_RATES for seed in range(args.seeds)]
             results = np.array(list(pool.map(run_stage, *zip(*cases, strict=True))))
             means = results.reshape(len(SLOW_RATES), args.seeds, 2).mean(axis=1)
             cells = (f"{seconds:.0f} s, {extra_share:+.0%}" for seconds, extra_share in means)
-            print(f"| {options[0]:g} | {options[1]} | {' | '.join(cells)} |", flush=True)
+            print(f"| {load_ratio:g} | {' | '.join(cells)} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -80,8 +80,13 @@ lengthen the master's queue. Neither was seen on separate machines.
 
 | Rule | Now | In the scheduler's tests |
 |---|---|---|
-| Ten times the expected duration needs no budget | Limited for 60 s, by a count of the tasks that have duplicates now. A budget that losers use up could starve a hung task. | 8 duplicates instead of 60 |
+| Ten times the expected duration needs no budget | Limited for 60 s, by a count of the tasks that have duplicates now. A budget that losers use up could starve a hung task. | 10 duplicates instead of 60 |
 | A read of the epoch record that is overdue for 10 s has all of the worker's tasks retried | It counts as a blocked write until the read fails | 4 instead of 32, for 8 such workers |
+
+## Key stages beside idle slots
+
+On 200 workers, the scan took 12 to 14 s for a median task of 5 to 7 s, and the selection 7 to 8 s for 2 to 2.6 s in two of three runs, while most slots idled. Most of the scan's last tasks waited 6 to 9 s in fsync, and were
+duplicated after 9.5 s or more. The selection's last task computed 2.5 times as long as the others, and got no duplicate, because two losers had used up the budget. Hence the rule for spare slots below. Its gain was not measured by itself.
 
 ## Rules and limits
 
@@ -101,6 +106,7 @@ Duplicates add load to storage, so they are rationed:
 | Rule | Value |
 |---|---|
 | Budget | 1% of a set's tasks, and at least 2. A duplicate that exposes a slow worker is refunded. |
+| Spare slots | If at least 128 slots, and 1.5 for each of the set's tasks, are idle, both budgets are an eighth of its tasks. A first attempt is then slow at two thirds of the durations above, and its write is overdue at the mean duration, once it has waited half as long as it worked. |
 | Outside the budget | The worker is slow or has been silent for 2.5 s, or the attempt has run for ten times the expected duration and for 10 s. In its first 60 s, that duration gives duplicates to only 8 tasks at once, or 5% of the set. |
 | Third attempt | 60 s after the second, while both still occupy slots. The delay more than doubles for each further one. This applies to retries too. |
 | The attempt waits for a file that also blocks another worker | No further attempt for 5 minutes per attempt that occupies a slot |

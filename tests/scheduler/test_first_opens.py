@@ -127,9 +127,9 @@ def test_task_reads_several_buckets(tmp_path, changes_per_second, expected_count
     assert cluster.get_stage("stage1").task_count == expected_count
 
 
-@pytest.mark.parametrize(("min_paced_task_count", "expected_count"), [(8, 8), (9, 48)])
-def test_paced_fetch_has_one_wave(tmp_path, min_paced_task_count, expected_count):
-    cluster = start_cluster(tmp_path, replace(SMALL_CONFIG, min_paced_task_count=min_paced_task_count), worker_count=4)
+@pytest.mark.parametrize(("min_large_wave_size", "expected_count"), [(8, 8), (9, 48)])
+def test_large_fetch_has_one_wave(tmp_path, min_large_wave_size, expected_count):
+    cluster = start_cluster(tmp_path, replace(SMALL_CONFIG, min_large_wave_size=min_large_wave_size), worker_count=4)
     cluster.submit_job(plans.build_fetch_plan(), file_count=256)
     assert cluster.run_to_commit().stages[-1].task_count == expected_count
 

@@ -37,6 +37,23 @@ def test_widely_varying_durations_cause_few_duplicates(tmp_path):
     assert 0 < status.speculative_attempt_count <= 0.02 * status.task_count
 
 
+@pytest.mark.parametrize(("slot_count", "expected_count"), [(2, 0), (8, 5)])
+def test_small_set_beside_many_idle_slots_is_duplicated_sooner_and_more(cluster, slot_count, expected_count):
+    """Five tasks need 2.2 times as long as the other 43."""
+    for index in range(48):
+        cluster.add_worker(f"worker{index}", slot_count)
+    cluster.submit_job(plans.build_scan_plan(), "job", 48, 1, MANY_TASKS)
+    cluster.run_to_set("stage0")
+    starts = cluster.list_running()
+    for seconds in range(1, 5):
+        cluster.progress = dict.fromkeys(cluster.running, seconds / 8.8)
+        cluster.advance_time(1)
+    for start in starts[5:]:
+        cluster.finish_attempt(start)
+    cluster.advance_time(0.5)
+    assert len(cluster.running) == 5 + expected_count
+
+
 def test_stalled_metadata_server_causes_few_duplicates_within_a_minute(cluster):
     for index in range(100):
         cluster.add_worker(f"worker{index}", 2)
@@ -46,7 +63,7 @@ def test_stalled_metadata_server_causes_few_duplicates_within_a_minute(cluster):
     for start in cluster.list_running()[:20]:
         cluster.finish_attempt(start)
     cluster.advance_time(50)
-    assert len(cluster.running) == 60 + 8
+    assert len(cluster.running) == 60 + 10, "the budget of a small set beside idle slots is an eighth of its tasks"
     cluster.advance_time(15)
     assert min(Counter(map(get_task_id, cluster.list_running())).values()) == 2
     cluster.run_to_commit()

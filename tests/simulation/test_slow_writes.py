@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from partita.scheduler.dispatch import slow_writes
 from partita.scheduler.dispatch.dispatch import Dispatcher
 from partita.scheduler.dispatch.speculation import MAX_CONCURRENT_ATTEMPTS
 from tests.simulation.schedule import run_schedule
@@ -22,3 +23,10 @@ def test_guarantees_hold_with_slow_writes(monkeypatch) -> None:
 
 def test_jobs_with_functions_and_slow_writes_meet_the_deadline() -> None:
     assert run_schedule(930091, has_state=True, has_slow_writes=True, has_functions=True).violation is None
+
+
+def test_guarantees_hold_with_the_duplicates_of_spare_slots(monkeypatch) -> None:
+    monkeypatch.setattr(slow_writes, "_MIN_SPARE_SLOT_COUNT", 1)
+    monkeypatch.setattr(slow_writes, "_SPARE_SLOTS_PER_TASK", 0)
+    results = [run_schedule(seed, has_slow_writes=True, has_synced_changes=bool(seed % 2)) for seed in range(20)]
+    assert {result.seed: result.violation for result in results if result.violation} == {}

@@ -68,7 +68,7 @@ class World:
         self.processes: list[Process] = []
         self.config = SchedulerConfig(
             is_storage_remote=seed % 5 < 3,
-            min_paced_task_count=2,
+            min_large_wave_size=2,
             min_task_bytes=ROW_BYTES,
             tail_task_bytes=4 * ROW_BYTES,
             max_task_bytes=self.random.choice([4, 16, 64]) * ROW_BYTES,

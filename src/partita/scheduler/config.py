@@ -66,8 +66,10 @@ class SchedulerConfig(Record, frozen=True):
     min_speculation_seconds: float = 1.0
     max_task_seconds: float = 120.0
     """If the median task of a stage takes longer, its tasks are split."""
-    min_paced_task_count: int = 128
-    """From this many prefetched tasks in one wave, only half run at once while they wait for storage."""
+    min_large_wave_size: int = 128
+    """From this many slots under changes_per_second, a fetch is one wave, and its prefetch yields to the key stages."""
+    max_prefetched_task_count: int = 1 << 30
+    """0 turns the prefetch of a fetch's input off."""
     min_prefix_task_seconds: float = 3.0
     """A task that is expected to be shorter commits no prefix."""
 

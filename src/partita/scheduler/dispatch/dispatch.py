@@ -10,7 +10,7 @@ from partita.model.assignment import Assignment, Attempt
 from partita.model.task import Task
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.context import SchedulerContext
-from partita.scheduler.dispatch import affinity, write_pacing
+from partita.scheduler.dispatch import affinity
 from partita.scheduler.dispatch.borrowing import SlotLender
 from partita.scheduler.dispatch.group_slots import has_room, release_idle_slots, restore_groups, shrink_groups
 from partita.scheduler.dispatch.preemption import preempt_attempts
@@ -86,7 +86,6 @@ class Dispatcher:
             request_prefixes_before_loss(tasks, lifetime, context)
             request_prefixes_of_tail(tasks, context)
             self._sharing.measure_scans(run, tasks)
-            write_pacing.record_storage_waits(tasks, context.now)
             stragglers = find_stragglers(tasks, context.pool, context.now, context.config)
             run.stragglers = [straggler for straggler in stragglers if self._can_duplicate(run, straggler)]
             groups += [(run, running) for task in tasks if task.spec.group for running in task.attempts]
@@ -153,9 +152,6 @@ class Dispatcher:
                 waiting_sets.add(head.task_set)
                 reserved_units.update(_reserve_units(head.task_set, pool.get_group(head.task_set)))
                 continue
-            if write_pacing.is_at_limit(head.task_set, self._context):
-                waiting_sets.add(head.task_set)
-                continue
             run, task, worker = self._sharing.choose_task(run, head, runs, reserved_ids)
             is_cached = worker is not None and self._sharing.prefers_worker(task)
             if worker is None and (
@@ -183,7 +179,7 @@ class Dispatcher:
             if worker is not None and not is_too_slow:
                 if has_room(worker, task, slot_count):
                     self._start_attempt(run, task, worker, slot_count, "retry" if task.attempt_count else "first")
-                    if worker.slow_until <= now and not write_pacing.is_paced(task.task_set, self._context):
+                    if worker.slow_until <= now:
                         start_batch = self._start_cached_batch if is_cached else self._start_batch
                         start_batch(run, task.task_set, worker, min(batch_size - 1, worker.free_slot_count))
                     continue
@@ -247,7 +243,7 @@ class Dispatcher:
         if straggler.is_rewrite:
             is_overdue = is_write_overdue(task, pool, now, self._context.config.min_speculation_seconds)
             return is_overdue and not (straggler.is_urgent and would_block(run.spec.job_id, task, pool, now))
-        has_budget = straggler.is_certain or has_duplicate_budget(task.task_set)
+        has_budget = straggler.is_certain or has_duplicate_budget(task.task_set, pool)
         return has_budget and not would_block(run.spec.job_id, task, pool, now)
 
     def _start_duplicates(self, run: JobRun, only_urgent: bool) -> None:

@@ -39,7 +39,7 @@ class _Hint(NamedTuple):
     key_range: KeyRange
     worker: Worker
     interval_seconds: float = 0.0
-    """The next hint follows after this long."""
+    """If it is positive, the next hint follows after this long, and this one waits until its worker is idle."""
     awaited_sets: Sequence[TaskSet] = ()
 
 
@@ -70,12 +70,14 @@ class Prefetcher:
                 (self._predict_added_rows if scan.is_sparse else self._predict_first_tasks)(run, scan)
         now = self._context.now
         for _ in range(min(len(self._unsent_hints), _MAX_HINTS_PER_EVENT)):
-            job_id, scan, key_range, worker, interval_seconds, awaited_sets = self._unsent_hints[0]
+            job_id, scan, key_range, worker, interval_seconds, awaited_sets = hint = self._unsent_hints[0]
             is_needed = scan in self._sharing.runs and not scan.task_set.is_planned
             if is_needed and (self._next_hint_at > now or any(item.has_unfinished_tasks for item in awaited_sets)):
                 break
             self._unsent_hints.popleft()
-            if is_needed:
+            if is_needed and interval_seconds and worker.attempts:
+                self._unsent_hints.append(hint)
+            elif is_needed:
                 self._next_hint_at = max(self._next_hint_at, now - _MAX_BURST_SECONDS) + interval_seconds
                 self._sharing.record_read(scan, key_range, worker, PREFETCH_MEMORY_SHARE * worker.task_memory_bytes)
                 bisect.insort(scan.prefetched_ranges, key_range, key=attrgetter("start"))
@@ -106,21 +108,15 @@ class Prefetcher:
                 return
 
     def _assign_ranges(self, job_id: str, scan: Scan, key_ranges: list[KeyRange]) -> None:
-        """All at once, the opens of a full run's hints would delay its key stages by the metadata server's queue.
-
-        The second half waits for the scan of the keys, whose reads and writes it would delay too.
-        """
-        slots = _list_slots(scan)
+        """A large cluster's hints follow the scan of the keys, whose writes they would delay, and leave gradually."""
+        slots, config = _list_slots(scan), self._context.config
         count = min(len(key_ranges), len(slots))
         hints = [_Hint(job_id, scan, key_ranges[i], slots[i * len(slots) // count]) for i in range(count)]
-        if (changes_per_second := self._context.config.changes_per_second) and not scan.is_sparse:
-            snapshot_set, seconds = scan.task_set.inputs[0].snapshot_set, _CHANGES_PER_HINT / changes_per_second
+        if config.changes_per_second and len(slots) >= config.min_large_wave_size and not scan.is_sparse:
+            snapshot_set, seconds = scan.task_set.inputs[0].snapshot_set, _CHANGES_PER_HINT / config.changes_per_second
             scan_sets = [item for item in snapshot_set.consumer_sets if item.is_planned] if snapshot_set else []
-            hints = [
-                hint._replace(interval_seconds=seconds, awaited_sets=scan_sets if 2 * index >= count else ())
-                for index, hint in enumerate(_interleave(hints))
-            ]
-        self._unsent_hints += hints
+            hints = [hint._replace(interval_seconds=seconds, awaited_sets=scan_sets) for hint in _interleave(hints)]
+        self._unsent_hints += hints[: config.max_prefetched_task_count]
 
 
 def _interleave(hints: list[_Hint]) -> list[_Hint]:

@@ -25,6 +25,17 @@ _BLOCKED_BUDGET_SECONDS = 60.0
 _OVERDUE_FACTOR = 1.5
 _CLEAR_WIN_FACTOR = 2.0
 _CLEAR_WIN_REFUND = 4
+_SPARE_SLOTS_PER_TASK = 1.5
+_MIN_SPARE_SLOT_COUNT = 128
+SPARE_DUPLICATE_SHARE = 1 / 8
+"""Of a set that has_spare_slots: the duplicates that need no earlier win."""
+
+
+def has_spare_slots(task_set: TaskSet, pool: WorkerPool) -> bool:
+    """Whether the set is so small beside the idle slots that its duplicates hardly load the cluster or its storage."""
+    return pool.get_group(task_set).count_free_slots() >= max(
+        _SPARE_SLOTS_PER_TASK * len(task_set.tasks), _MIN_SPARE_SLOT_COUNT
+    )
 
 
 def is_write_blocked(task: TaskState, pool: WorkerPool) -> bool:
@@ -42,6 +53,8 @@ def is_write_overdue(task: TaskState, pool: WorkerPool, now: float, min_seconds:
     capacity = pool.get_group(task_set).get_capacity()
     wave_size = min(len(task_set.tasks), capacity.slot_count if capacity else 0)
     probe_count = max(_PROBE_SHARE * max(wave_size, pool.count_free_slots()), 1)
+    if is_spare := has_spare_slots(task_set, pool):
+        probe_count = max(probe_count, SPARE_DUPLICATE_SHARE * len(task_set.tasks))
     if is_blocked:  # The cause may be one worker's mount, so the budget covers the attempts of one worker.
         budget = max(probe_count, pool.workers[first.worker_id].slot_count)
         doubling_count = math.log2(max((now - first.started_at) / _BLOCKED_BUDGET_SECONDS, 1))
@@ -61,10 +74,10 @@ def is_write_overdue(task: TaskState, pool: WorkerPool, now: float, min_seconds:
             seconds * max(size_bytes / max(size, 1), 1) for size, seconds in totals.rewrite_timings
         )
     # A new attempt must first repeat the work that preceded the fsync.
-    min_wait_seconds = max(latest.progressed_at - latest.started_at, min_seconds)
+    min_wait_seconds = max((latest.progressed_at - latest.started_at) / (2 if is_spare else 1), min_seconds)
     known_at = now - pool.workers[latest.worker_id].measure_lag(now)
     elapsed_seconds = known_at - _estimate_start(latest, task_set, usual_seconds)
-    is_late = elapsed_seconds > (1 if is_stalled else _OVERDUE_FACTOR) * expected_seconds
+    is_late = elapsed_seconds > (1 if is_stalled or is_spare else _OVERDUE_FACTOR) * expected_seconds
     return is_late and known_at - latest.progressed_at >= min_wait_seconds
 
 

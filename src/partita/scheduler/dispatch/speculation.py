@@ -7,7 +7,12 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from partita.scheduler.config import SchedulerConfig
-from partita.scheduler.dispatch.slow_writes import is_write_blocked, is_write_overdue
+from partita.scheduler.dispatch.slow_writes import (
+    SPARE_DUPLICATE_SHARE,
+    has_spare_slots,
+    is_write_blocked,
+    is_write_overdue,
+)
 from partita.scheduler.dispatch.workers import WorkerPool
 from partita.scheduler.graph.task_set import RunningAttempt, TaskSet, TaskState
 
@@ -83,7 +88,9 @@ def find_stragglers(
             expected_seconds = max(seconds_per_byte * task.spec.size_bytes, min_seconds)
             lag_seconds = max(pool.workers[running.worker_id].measure_lag(now) for running in attempts)
             # An attempt may have ended since the latest message that the driver has read.
-            if all(_is_slow(running, expected_seconds + lag_seconds, now) for running in attempts):
+            # With spare slots, a duplicate is worth starting if it would end first at all.
+            factor = 1 / _MIN_GAIN_FACTOR if has_single_attempt and has_spare_slots(task_set, pool) else 1
+            if all(_is_slow(running, factor * expected_seconds + lag_seconds, now) for running in attempts):
                 is_overdue = project_duration(attempts[0], now) > _OVERDUE_FACTOR * expected_seconds
                 is_certain = seconds > _CERTAIN_FACTOR * max(expected_seconds, config.min_speculation_seconds)
                 if is_certain and has_single_attempt and seconds < _NO_PROGRESS_SECONDS:
@@ -97,8 +104,9 @@ def find_stragglers(
     return sorted(stragglers, key=lambda item: (not item.is_urgent, -project_duration(item.attempts[0], now)))
 
 
-def has_duplicate_budget(task_set: TaskSet) -> bool:
-    return task_set.statistics.duplicate_count < max(_MIN_DUPLICATE_COUNT, len(task_set.tasks) * _DUPLICATE_SHARE)
+def has_duplicate_budget(task_set: TaskSet, pool: WorkerPool) -> bool:
+    share = SPARE_DUPLICATE_SHARE if has_spare_slots(task_set, pool) else _DUPLICATE_SHARE
+    return task_set.statistics.duplicate_count < max(_MIN_DUPLICATE_COUNT, len(task_set.tasks) * share)
 
 
 def would_block(job_id: str, task: TaskState, pool: WorkerPool, now: float) -> bool:

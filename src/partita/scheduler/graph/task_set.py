@@ -192,8 +192,6 @@ class SetStatistics:
     started_at: float | None = None
     finished_at: float | None = None
     attempt_ended_at: float = 0.0
-    storage_awaited_at: float = 0.0
-    """When many of the set's attempts last waited for storage. Only for a set that was prefetched."""
     slot_wait_seconds: float = 0.0
     total_bytes: int = 0
     committed_bytes: int = 0

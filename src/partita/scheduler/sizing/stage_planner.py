@@ -191,7 +191,7 @@ class StagePlanner:
         if any(function.resources for function in self.plan.list_functions(task_set.plan_index)):
             config = msgspec.structs.replace(config, min_task_bytes=thresholds.MIN_RESOURCE_TASK_BYTES)
         sizes = sizing.choose_task_sizes(profile.total_bytes, wave_size, max_bytes, config, repeated_bytes)
-        if self._is_paced_fetch(task_set, wave_size) and profile.total_bytes <= wave_size * max_bytes:
+        if self._is_large_fetch(task_set, wave_size) and profile.total_bytes <= wave_size * max_bytes:
             sizes = sizing.reduce_task_count(sizes, wave_size)
         if is_reader:
             sizes = self._choose_reader_sizes(task_set, sizes, max_bytes)
@@ -202,12 +202,12 @@ class StagePlanner:
             return sizing.limit_refresh_task_count(sizes, file_count, slot_count, table, self.config)
         return sizes if stage.writes_output else sizing.limit_producer_count(sizes, slot_count, max_bytes, self.config)
 
-    def _is_paced_fetch(self, task_set: ResolvedSet, wave_size: int) -> bool:
-        """The workers prefetch only the first wave, and dispatch/write_pacing.py divides a single one."""
+    def _is_large_fetch(self, task_set: ResolvedSet, wave_size: int) -> bool:
+        """The workers prefetch only the first wave, and each further one costs the metadata server as much."""
         stage, set_input = self.plan.stages[task_set.plan_index], task_set.inputs[0]
         is_fetch = isinstance(set_input.declaration, FetchInput) and not set_input.is_sparse_fetch
-        is_paced = self.config.changes_per_second is not None and wave_size >= self.config.min_paced_task_count
-        return is_paced and is_fetch and stage.writes_output and not stage.function_names
+        is_large = self.config.changes_per_second is not None and wave_size >= self.config.min_large_wave_size
+        return is_large and is_fetch and stage.writes_output and not stage.function_names
 
     def _get_refreshed_table(self) -> TableOutput | None:
         sink = self.plan.sink
