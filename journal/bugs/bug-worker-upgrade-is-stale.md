@@ -18,8 +18,8 @@ of a loaded module keeps the reuse, because workers compare that module's variab
 | Ask the driver for the workers' builds at planning time | A job may be submitted before its GPU workers start, and their absence looks like an optional import. Each worker would hash all its packages at its start. |
 | Let tasks compare their packages with those of the stored results | A job whose results are all stored runs no such task, and any other could only fail. |
 
-**Cost.** A GPU function loses its cache until the submitter has the workers' version of its packages. So does a function that calls `import_module`
-and has any string that could name a module.
+**Cost.** A GPU function loses its cache until the submitter has the workers' version of its packages. So does one that
+[computes the name of a module](bug-indirect-import-is-stale.md).
 
 **Still open.** Another build of the submitter's version on the workers alone, and an optional dependency that only a package's own code imports
 (`tests/known_issues/test_worker_upgrades.py`). The submitter's build cannot be required, because pip chooses wheels by platform.

@@ -153,3 +153,53 @@ def test_only_an_import_that_workers_may_resolve_differently_ends_reuse(tmp_path
     program = "import rules\nfrom partita.udf.capture import capture_code\n"
     reason = run_python("-c", f"{program}print(capture_code(rules.get).unreusable_reason)", cwd=tmp_path)
     assert reason.partition(",")[0] == ("" if is_reusable else "may import absent")
+
+
+_IMPORTING_FILES = {
+    "site-packages/vendor/base.py": "",
+    "site-packages/devices/__init__.py": "",
+    "filters/__init__.py": "import importlib\ndef load(name): return importlib.import_module(f'{__name__}.{name}')",
+    "optional.py": "try: import absent\nexcept ImportError: pass",
+    "exports.py": "def __getattr__(name):\n if name == 'score': import absent\n raise AttributeError(name)",
+    "gpu.py": "import absent",
+    "tools.py": "def clean(): pass\ndef plot(): import absent",
+    "saved.py": "class Model:\n def __call__(self): return load()\ndef load(): import absent",
+    "plain.py": "import typing\nif typing.TYPE_CHECKING: import absent\ndef clean(): pass\n"
+    "if __name__ == '__main__': import absent",
+}
+_COMPUTED = "computes the name of an imported module in"
+_EXPECTED_REASONS = {
+    "def get(): from vendor import ranker": "may import vendor.ranker",
+    "def get(): import devices.loader": "may import devices.loader",
+    "def load(name): return importlib.import_module(name)\ndef get(): return load('absent')": f"{_COMPUTED} load",
+    "def get(name='absent'): return __import__(name)": f"{_COMPUTED} get",
+    "import optional\ndef get(): return optional.absent": "may import absent",
+    "import exports\ndef get(): return exports.score": "may import absent",
+    "try: import gpu\nexcept ImportError: pass\ndef get(): return gpu": "may import absent",
+    "import saved\nopen('model', 'wb').write(pickle.dumps(saved.Model()))\ndef get(): pass": "may import absent",
+    "def get(): from vendor import base": "",
+    "def get(): import plain; plain.clean()": "",
+    "import filters\ndef get(): return filters.load('spam').check('text')": "",
+    "def get(name): return importlib.import_module(f'filters.{name}').check('text')": "",
+    "def get(): return importlib.import_module('json').dumps('text')": "",
+}
+
+
+def explain_unreusable_function(directory, source):
+    """source defines get, and may save a model."""
+    program = "import pathlib, sys; sys.path.append('site-packages')\nfrom partita.udf.capture import capture_code\n"
+    program += "import rules\nprint(capture_code(rules.get, [*pathlib.Path().glob('model')]).unreusable_reason)"
+    write_files(directory, _IMPORTING_FILES | {"rules.py": f"import importlib, pickle\n{source}"})
+    return run_python("-c", program, cwd=directory).partition(",")[0]
+
+
+@pytest.mark.parametrize("source", _EXPECTED_REASONS, ids=range(len(_EXPECTED_REASONS)))
+def test_reuse_ends_for_the_imports_that_a_call_can_reach(tmp_path, source):
+    assert explain_unreusable_function(tmp_path, source) == _EXPECTED_REASONS[source]
+
+
+def test_options_of_a_click_command_do_not_end_reuse(tmp_path):
+    program = "import click\nfrom partita.udf.capture import capture_code\n"
+    program += "def is_spam(text): return 'click' in text\n@click.command()\n@click.argument('day')\n"
+    program += "def main(day): print(capture_code(is_spam).digest)\nmain()"
+    assert len({run_python("-c", program, day, cwd=tmp_path) for day in ("monday", "tuesday")}) == 1

@@ -22,6 +22,7 @@ from partita.udf.caches import hash_results, list_wrappers, map_cached_calls
 from partita.udf.child_process import ChildProcess
 from partita.udf.code_pickle import Reference, pickle_value
 from partita.udf.constants import pickle_constants
+from partita.udf.deferred_imports import DeferredImports, find_deferred_imports
 from partita.udf.dependencies import Dependencies, hash_source, list_modules_in_pickles
 from partita.udf.fresh_process import CACHE_SUBJECT, Comparison, OpenedFiles
 from partita.udf.library_changes import Baseline, LibraryChanges, find_changes, is_cache_name
@@ -279,6 +280,7 @@ def _build_code(
     tree = dataclasses.replace(tree, environment=hash_environment(variable_names))
     bundle, references = _build_bundle(function, dependencies, tree, updates)
     omitted_keys = frozenset(key for key, (action, _) in updates.items() if action == "delete")
+    deferred = find_deferred_imports(dependencies)
     if process:
         calls = map_cached_calls(list_wrappers(dependencies.list_used_descriptions()))
         comparison = Comparison(
@@ -292,7 +294,7 @@ def _build_code(
             native_paths=list_native_paths(dependencies.uses),
         )
         _compare_loaded_code(function, pickle.dumps(bundle, pickle.HIGHEST_PROTOCOL), comparison, process)
-        if lazy_names := dependencies.list_lazy_modules():
+        if lazy_names := deferred.lazy_names:
             step = fresh_process.import_lazy_modules
             fresh.lazy_files.update(_call_step(process, "importing its modules", step, tree, lazy_names))
             arguments = tree.modules.keys() - set(tree.loaded_names), dependencies.list_function_names()
@@ -326,18 +328,23 @@ def _build_code(
         list_missing_modules(external_names),
         {str(key): dependencies.descriptions[key].digest for key in sent_keys},
         tuple(str(key) for key in sent_keys if key in dependencies.changes.changed_keys),
-        _explain_unknown_imports(dependencies, fresh),
+        _explain_unknown_imports(deferred, fresh),
     )
 
 
-def _explain_unknown_imports(dependencies: Dependencies, fresh: _FreshImport) -> str:
+def _explain_unknown_imports(deferred: DeferredImports, fresh: _FreshImport) -> str:
     """Returns "" unless a call may import a module whose version or files only workers can read."""
-    if missing_names := list_missing_modules(dependencies.list_deferred_imports()):
+    if deferred.computing_names:
+        return (
+            f"computes the name of an imported module in {min(deferred.computing_names)}, so an upgrade of that module "
+            "would go unnoticed. Write an import statement, or begin the name with a constant such as 'package.'"
+        )
+    if missing_names := list_missing_modules(deferred.external_names):
         return (
             f"may import {missing_names[0]}, which is not installed on the submitting machine, so an upgrade on the "
             "workers would go unnoticed. Install the workers' version where you submit the job"
         )
-    for name in dependencies.list_lazy_modules():
+    for name in deferred.lazy_names:
         if error_name := fresh.lazy_files.get(name, OpenedFiles()).error_name:
             return (
                 f"may import {name}, whose import raises {error_name} on the submitting machine, so a change of its "

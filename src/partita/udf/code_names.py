@@ -7,7 +7,7 @@ import inspect
 import itertools
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from types import CodeType
@@ -20,6 +20,7 @@ REFLECTION_NAMES = {
     *("globals", "vars", "getattr", "eval", "exec", "getmembers", "__dict__", "__globals__", "f_globals"),
     *("__subclasses__", "__import__", "import_module", "modules"),
 }
+_IMPORT_FUNCTION_NAMES = ("import_module", "__import__")
 _REGISTRATION_NAMES = ("create_function", "map_batches")
 _STORE_OPERATIONS = ("STORE_ATTR", "STORE_SUBSCR", "DELETE_ATTR", "DELETE_SUBSCR")
 
@@ -40,7 +41,7 @@ class CodeNames:
 
     @property
     def has_dynamic_import(self) -> bool:
-        return not self.all_names.isdisjoint(("import_module", "__import__"))
+        return not self.all_names.isdisjoint(_IMPORT_FUNCTION_NAMES)
 
 
 @functools.lru_cache(4096)
@@ -73,6 +74,27 @@ def collect_code_names(code: CodeType, package: str | None = None, *, is_recursi
                     module_name = importlib.util.resolve_name("." * level + item.argval, package)
                     names.imported_names |= {module_name, *(f"{module_name}.{name}" for name in members or ())}
     return names
+
+
+def list_computed_imports(code: CodeType, variables: Mapping[str, object]) -> Iterator[str]:
+    """Yields the first argument of each use of import_module or __import__, in which `*` is an unknown rest."""
+    for instructions in map(_list_instructions, walk_code(code)):
+        instructions = [item for item in instructions if item.opname != "PUSH_NULL"]
+        for index, item in enumerate(instructions):
+            if item.argval in _IMPORT_FUNCTION_NAMES and re.match("LOAD_(?!CONST)", item.opname):
+                argument, *following = instructions[index + 1 : index + 3]
+                text = argument.argval if argument.opname == "LOAD_CONST" else None
+                text = variables.get(argument.argval) if argument.opname == "LOAD_GLOBAL" else text
+                is_whole = bool(following) and following[0].opname in ("PRECALL", "CALL")
+                yield text + ("" if is_whole else "*") if type(text) is str else "*"
+
+
+@functools.lru_cache(4096)
+def list_assigned_names(code: CodeType) -> set[str]:
+    """Returns the variables that a module's top level assigns and does not delete."""
+    instructions = _list_instructions(code)
+    deleted_names = {item.argval for item in instructions if item.opname == "DELETE_NAME"}
+    return {item.argval for item in instructions if item.opname == "STORE_NAME"} - deleted_names
 
 
 @functools.lru_cache(4096)

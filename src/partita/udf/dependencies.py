@@ -60,18 +60,18 @@ class Dependencies:
         self.installed_keys: set[VariableKey] = set()
         self.holder_keys: set[VariableKey] = set()
         """The part of installed_keys that holds an object which would otherwise be copied."""
-        self._loaded_names = list_loaded_modules("shipped").keys()
+        self.loaded_names = list_loaded_modules("shipped").keys()
         installed = {object_id: key for object_id, key in map_installed_variables().items() if key not in copied_keys}
-        self._add_modules(root_names)
-        self._has_root_modules = bool(self.modules)
+        self._add_modules(root_names := list(root_names))
+        self.root_names = self.modules.keys() & root_names
         while True:  # The variables of each module may reach further modules.
             sizes = len(self.modules), len(self.installed_keys)
-            variables = list_variables(self._loaded_names & self.modules.keys(), self.installed_keys)
+            variables = list_variables(self.loaded_names & self.modules.keys(), self.installed_keys)
             self.hasher = StateHasher(variables, installed_variables=installed)
             self.function: Description = self.hasher.describe_value((function, changes.registrations))
             self.descriptions = {key: self.hasher.describe_variable(key) for key in variables}
             self._add_references()
-            self.used_keys, self.used_functions = self._find_used_code()
+            self.used_keys, self.used_functions = self.find_used_code()
             self.named_values = [function, *(item for code in self.used_functions for item in list_named_values(code))]
             local_variables = {key: value for key, value in variables.items() if key not in self.installed_keys}
             self.uses = ProgramUses(function, self.modules.keys(), local_variables, self.descriptions)
@@ -80,7 +80,7 @@ class Dependencies:
                 break
 
     def build_tree(self) -> SourceTree:
-        loaded_names = tuple(name for name in self._loaded_names if name in self.modules)
+        loaded_names = tuple(name for name in self.loaded_names if name in self.modules)
         reads_arguments = any(names.all_names & _ARGUMENT_NAMES for names in self.module_code.values())
         arguments = tuple(sys.argv) if reads_arguments else None  # They may hold a secret.
         return SourceTree(
@@ -98,36 +98,9 @@ class Dependencies:
         names.update(self.changes.imported_names)
         return tuple(name for name in list_loaded_modules("installed") if name in names)
 
-    def list_lazy_modules(self) -> list[str]:
-        """Returns the local modules that a call may import, and that the program has not."""
-        lazy_names, found = self.modules.keys() - self._loaded_names, set[str]()
-        pending = [
-            collect_code_names(item.__code__, item.__globals__.get("__package__")) for item in self.used_functions
-        ]
-        for names in pending:
-            new_names = (lazy_names if names.has_dynamic_import else lazy_names & names.imported_names) - found
-            pending += [self.module_code[name] for name in new_names]
-            found |= new_names
-        return sorted(name for name in found if not name.endswith(".__main__"))
-
-    def list_deferred_imports(self) -> set[str]:
-        """Returns the external modules whose import on a worker no comparison of variables covers.
-
-        Those are the imports of a call, and the failed ones of a loaded module that have left a used name undefined.
-        """
-        scopes = [(self.module_code[name], dict[str, Any]()) for name in self.list_lazy_modules()]
-        for function in self.used_functions:
-            variables = function.__globals__
-            scopes.append((names := collect_code_names(function.__code__, variables.get("__package__")), variables))
-            undefined_names = names.global_names - variables.keys() - vars(builtins).keys()
-            if undefined_names and (module_code := self.module_code.get(get_globals_module(function) or "")):
-                scopes.append((module_code, variables))
-        imported_names = {name for names, variables in scopes for name in _list_imports(names, variables)}
-        return {name for name in imported_names if name.partition(".")[0] not in self.modules}
-
     def list_function_names(self) -> set[str]:
         """Returns the names in the functions that a call may run, including those of the modules imported on demand."""
-        sources = (source for name, source in self.modules.items() if name not in self._loaded_names)
+        sources = (source for name, source in self.modules.items() if name not in self.loaded_names)
         roots = [*map(_compile_source, sources), *(item.__code__ for item in self.used_functions)]
         codes = (code for root in roots for code in walk_code(root) if code.co_name != "<module>")
         return {name for code in codes for name in code.co_names}
@@ -163,7 +136,7 @@ class Dependencies:
         values = [*self.named_values, *defaults]
         holds_module = any(description.holds_module for description in self.list_used_descriptions())
         has_module = any(isinstance(value, ModuleType) and value.__name__ in self.modules for value in values)
-        is_open = holds_module or has_module or self._has_root_modules or self.modules.keys() - self._loaded_names
+        is_open = holds_module or has_module or self.root_names or self.modules.keys() - self.loaded_names
         return set(self.descriptions) if is_open else self.used_keys | self.installed_keys
 
     def list_pickled_code(self) -> Iterator[tuple[Any, CodeNames]]:
@@ -189,15 +162,16 @@ class Dependencies:
             if callers and function not in hash_writers and function.__globals__.get("hash", hash) is builtins.hash:
                 return min(callers)
         for module_name, names in self.module_code.items():
-            if names.hash_callers and module_name not in self._loaded_names:
+            if names.hash_callers and module_name not in self.loaded_names:
                 return f"{module_name}.{min(names.hash_callers)}"
         is_named = any(value is builtins.hash for value in self.named_values)
         return "it" if is_named or self.hasher.references.has_hash_builtin else None
 
-    def _find_used_code(self) -> tuple[set[VariableKey], dict[FunctionType, None]]:
-        """Returns the variables that the function holds or names, transitively, with their code."""
-        keys, functions, pending = set[VariableKey](), dict[FunctionType, None](), [self.function]
-        lazy_code = (names for name, names in self.module_code.items() if name not in self._loaded_names)
+    def find_used_code(self, roots: Collection[VariableKey] = ()) -> tuple[set[VariableKey], dict[FunctionType, None]]:
+        """Returns the variables that the function or roots hold or name, transitively, with their code."""
+        keys, functions = set(roots), dict[FunctionType, None]()
+        pending = [self.function, *(self.descriptions[key] for key in sorted(roots))]
+        lazy_code = (names for name, names in self.module_code.items() if name not in self.loaded_names)
         used_names = {name for names in lazy_code for name in names.all_names}
         while pending:
             for item in (item for description in pending for item in description.objects):
@@ -244,7 +218,7 @@ class Dependencies:
         references = self.hasher.references
         for function in references.functions:  # The source of a module may have been edited since its import.
             module_name = get_globals_module(function)
-            if not module_name or module_name in self._loaded_names:
+            if not module_name or module_name in self.loaded_names:
                 names = collect_code_names(function.__code__, function.__globals__.get("__package__"))
                 variables = {name: function.__globals__.get(name) for name in names.global_names}
                 self._add_imports(names, variables)
@@ -253,7 +227,7 @@ class Dependencies:
         self.installed_keys |= references.installed_keys
         self._add_modules(references.module_names | {key.module_name for key in self.installed_keys})
         prefixes = tuple(f"{name}." for name in references.module_values)
-        self._add_modules(name for name in self._loaded_names if name.startswith(prefixes))
+        self._add_modules(name for name in self.loaded_names if name.startswith(prefixes))
 
     def _add_imports(self, names: CodeNames, variables: Mapping[str, object]) -> None:
         self._add_modules(names.imported_names)
@@ -273,10 +247,6 @@ class Dependencies:
             source = self.modules[name] = _read_source(spec)
             self.module_code[name] = collect_code_names(_compile_source(source), spec.parent)
             self._add_imports(self.module_code[name], getattr(sys.modules.get(name), "__dict__", {}))
-
-
-def _list_imports(names: CodeNames, variables: Mapping[str, object]) -> set[str]:
-    return names.imported_names | _list_computed_imports(names, map(variables.get, names.global_names))
 
 
 def _list_computed_imports(names: CodeNames, values: Iterable[object]) -> set[str]:

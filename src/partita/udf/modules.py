@@ -62,7 +62,7 @@ def import_installed_modules(names: Iterable[str]) -> None:
 
 def find_shipped_spec(name: str) -> ModuleSpec | None:
     """Returns the spec of a module that is shipped as source, whether or not it is loaded. Imports nothing."""
-    spec = _find_spec(name)
+    spec = find_module_spec(name)
     if name in sys.modules:
         return spec if get_module_kind(name) == "shipped" else None
     return spec if spec and _is_local(spec) and _has_source(spec) else None
@@ -109,12 +109,12 @@ def _is_module(value: object) -> bool:
     return issubclass(type(value), ModuleType)
 
 
-def _find_spec(name: str) -> ModuleSpec | None:
+def find_module_spec(name: str) -> ModuleSpec | None:
     if name in sys.modules:
         return get_variables(sys.modules[name]).get("__spec__")
     if not (parent_name := name.rpartition(".")[0]):
         return importlib.util.find_spec(name) if name.isidentifier() else None
-    parent = _find_spec(parent_name)
+    parent = find_module_spec(parent_name)
     finders = filter(None, map(pkgutil.get_importer, (parent and parent.submodule_search_locations) or ()))
     return next(filter(None, (finder.find_spec(name) for finder in finders)), None)
 

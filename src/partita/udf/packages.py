@@ -5,7 +5,6 @@ import csv
 import functools
 import hashlib
 import importlib.metadata
-import importlib.util
 import itertools
 import os
 import re
@@ -16,6 +15,7 @@ from contextlib import suppress
 import xxhash
 
 from partita.model.requirements import normalize_package_name
+from partita.udf.modules import find_module_spec
 
 _REQUIREMENT_PATTERN = re.compile(r"([\w.-]+)[^;]*(;\s*python_(full_)?version\W+[\d.\"']+\s*)?")
 """Does not match a requirement of an extra or of another platform."""
@@ -91,9 +91,19 @@ def _hash_content(path: str, version: tuple[int, int]) -> str:
 
 
 def list_missing_modules(module_names: Iterable[str]) -> tuple[str, ...]:
-    """Returns the top-level modules that this process cannot import. Workers may have them."""
-    names = _select_top_level_names(module_names) - sys.modules.keys()
-    return tuple(sorted(name for name in names if importlib.util.find_spec(name) is None))
+    """Returns the top-level modules and members of namespaces that this process lacks. Workers may have them."""
+    names = (name for name in module_names if _select_top_level_names([name]))
+    return tuple(sorted(set(filter(None, map(_find_missing_module, names)))))
+
+
+def _find_missing_module(module_name: str) -> str | None:
+    """Several distributions share a package without code, such as google or nvidia. Imports nothing."""
+    for name in itertools.accumulate(module_name.split("."), "{}.{}".format):
+        if (spec := find_module_spec(name)) is None:
+            return None if name in sys.modules else name
+        if spec.submodule_search_locations is None or (spec.origin and _read_version(spec.origin)[1]):
+            break
+    return None
 
 
 def _select_top_level_names(module_names: Iterable[str]) -> set[str]:

@@ -48,6 +48,7 @@ _PROCESS_DATA_MODULES = {
 _PROCESS_NAMES = {
     "builtins": {"input", "exit", "quit", "help", "copyright", "credits", "license", "display", "get_ipython"},
     "encodings": {"_cache"},
+    "click.globals": {"_local"},  # The running command, with all its options.
     "_csv": {"_dialects"},  # process_settings.py sends them.
     **{name: {"DefaultContext"} for name in ("decimal", "_decimal")},  # process_settings.py sends it.
     "urllib.request": {"_url_tempfiles"},
