@@ -248,6 +248,14 @@ def test_setting_of_a_plugin_is_sent(tmp_path, statements, function):
     assert evaluate_on_worker(tmp_path, PLUGIN_FILES, statements, function) == "5"
 
 
+@pytest.mark.parametrize(("text", "expected"), [("engine.com", "{}"), ("engine.LIMIT", "{'engine': '1'}")])
+def test_host_name_does_not_name_a_plugin(tmp_path, text, expected):
+    write_files(tmp_path, PLUGIN_FILES)
+    program = "import sys; sys.path.insert(0, 'site-packages')\nimport engine; engine.set_limit(5)\n"
+    program += f"from partita.udf.capture import capture_code\nprint(capture_code(lambda: {text!r}).package_versions)"
+    assert run_python("-c", program, cwd=tmp_path) == expected
+
+
 def test_plugin_of_an_unused_package_is_not_compared(tmp_path):
     write_files(tmp_path, PLUGIN_FILES)
     program = "import sys; sys.path.insert(0, 'site-packages')\nimport engine, reader; engine.set_limit(5)\n"

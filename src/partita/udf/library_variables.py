@@ -11,7 +11,13 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from partita.udf.code_names import CodeNames, collect_code_names, list_paths
-from partita.udf.modules import get_importable_name, get_variables, is_library_module, list_loaded_modules
+from partita.udf.modules import (
+    find_module_spec,
+    get_importable_name,
+    get_variables,
+    is_library_module,
+    list_loaded_modules,
+)
 from partita.udf.packages import find_package_versions, list_entry_points, list_provided_modules
 from partita.udf.program_changes import ProgramUses, Use, resolve_path
 from partita.udf.variables import (
@@ -100,7 +106,16 @@ def find_plugin_packages(uses: ProgramUses, package_names: Collection[str], text
         return set()
     prefixes = tuple(name + separator for name in package_names for separator in "._")
     entries = (entry.value for entry in list_entry_points(names) if f"{entry.group}.".startswith(prefixes))
-    return names & {text.partition(":")[0].partition(".")[0] for text in (*texts, *entries)}
+    paths = (text.partition(":")[0].split(".") for text in (*texts, *entries))
+    return {name for name, *members in paths if name in names and (not members or _has_member(name, members[0]))}
+
+
+def _has_member(package_name: str, name: str) -> bool:
+    """Tells a path in a package from a host or file name, such as google.com. An empty name is the end of a prefix."""
+    variables = get_variables(sys.modules[package_name])
+    return (
+        not name or name in variables or "__getattr__" in variables or bool(find_module_spec(f"{package_name}.{name}"))
+    )
 
 
 def find_optional_packages(uses: Iterable[Use], package_names: Collection[str]) -> set[str]:
