@@ -116,6 +116,14 @@ On a local MooseFS whose master takes 15 ms for a change (`benchmarks.slow_write
 
 No surviving worker's attempt was repeated. The changes between the two versions matter only with many workers, so the differences are noise.
 
+At b556dd67, with the 48 slots and 10 equal servers above and a fault after 6 s, in single runs:
+
+| Seconds | Takeover | All workers have joined | Last stage | Job |
+|---|---|---|---|---|
+| No fault | | | 25.6 | 37.4 |
+| Killed | 4.2 | 6.1 | 28.5 | 42.0 |
+| Silent | 8.4 | 8.7 | 26.8 | 40.6 |
+
 | Change | Reason |
 |---|---|
 | A worker joins a new driver before it proves its storage | 300 workers would each create, open and remove a file before their hello, beside the driver's load of the job |
@@ -124,5 +132,5 @@ No surviving worker's attempt was repeated. The changes between the two versions
 
 | Not built | Why |
 |---|---|
-| The epoch record as a symbolic link | The claim's write probably explains 1 to 2 s of the takeovers above. But it also proves that the standby can write data. |
+| The epoch record as a symbolic link | The claim's write probably explains 1 to 4 s of the takeovers above. But it also proves that the standby can write data. |
 | A takeover after 3 s of silence | It gains 2 s. The driver's sign of activity comes every 2 s and takes six changes, and an open took a median of 0.2 s on the saturated master. |
