@@ -203,3 +203,9 @@ def test_options_of_a_click_command_do_not_end_reuse(tmp_path):
     program += "def is_spam(text): return 'click' in text\n@click.command()\n@click.argument('day')\n"
     program += "def main(day): print(capture_code(is_spam).digest)\nmain()"
     assert len({run_python("-c", program, day, cwd=tmp_path) for day in ("monday", "tuesday")}) == 1
+
+
+def test_use_of_an_fsspec_file_system_does_not_end_reuse(tmp_path):
+    program = "import fsspec\nfrom partita.udf.capture import capture_code\nfsspec.filesystem('file').exists('input')\n"
+    program += "print(capture_code(lambda url: fsspec.utils.get_protocol(url)).digest)"
+    assert len({run_python("-c", program, cwd=tmp_path) for _ in range(2)}) == 1

@@ -33,6 +33,7 @@ from partita.udf.modules import (
 from partita.udf.process_state import (
     has_process_data,
     is_displayed_value,
+    is_process_attribute,
     is_process_module,
     is_resource_class,
     list_process_names,
@@ -263,7 +264,7 @@ def _list_members(module_name: str) -> Iterator[tuple[str, Any]]:
         if cls is CACHE_WRAPPER_TYPE and value.__module__ == module_name and is_library_module(module_name):
             yield from ((name + CALL_SUFFIX, item) for item in list_singletons(value) if "." not in name)
         if issubclass(cls, type) and _is_defined_as(value, module_name, name):
-            items = vars(value).copy().items()
+            items = [item for item in vars(value).copy().items() if not is_process_attribute(value, item[0])]
             pending += [(f"{name}.{key}", item) for key, item in items if not is_derived_attribute(key, item)]
 
 

@@ -111,6 +111,11 @@ def list_process_names(module_name: str) -> Collection[str]:
     return _PROCESS_NAMES.get(module_name, ())
 
 
+def is_process_attribute(cls: type, name: str) -> bool:
+    """Each file system class of fsspec, also a plugin's, keeps its last instance's key, a hash of the process id."""
+    return name == "_latest" and any(base.__module__ == "fsspec.spec" for base in cls.__mro__)
+
+
 @functools.lru_cache(8192)
 def is_resource_class(cls: Any) -> bool:
     """Whether its instances are threads, pools, connections, loggers, loaded libraries or weak references."""
