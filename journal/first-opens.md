@@ -14,8 +14,8 @@ the main job's last stage started after 72.7 s, against 26.6 s without those set
 
 | Question | Options | Why |
 |---|---|---|
-| The rate | **The driver times `utime` against `statfs` at its start**; the snapshot's waits; a constant for the durable setting | The first job already has it, and a master with fast fsync keeps its ordinary layouts. The difference was 0.65 to 1.05 ms locally, where a burst of first opens ran at 875 to 1,336 a second, and 1.15 ms on a small cluster. It is rounded to 12,000 over a power of two, and is at least 375. |
-| The scan's machine | **That of the snapshot task of its middle file**; cuts that are aligned with the snapshot's | Only a preference, so nothing is stored. Aligned cuts would save about 500 more changes, and were not built. The snapshot has twice its former tasks, so that their machines have enough slots. |
+| The rate | **The driver times `utime` against `statfs` at its start**; the snapshot's waits; a constant for the durable setting | The first job already has it, and a master with fast fsync keeps its ordinary layouts. The difference was 0.65 to 1.05 ms locally, where a burst of first opens ran at 875 to 1,336 a second, and 1.15 ms on a small cluster. It counts as 750 a second from 0.4 ms on, and as 3,000 from 0.15 ms. Powers of two were too fine: six drivers on one real master measured 375 to 1,500. |
+| The scan's machine | **That of the snapshot task of its middle file**; cuts that are aligned with the snapshot's | Only a preference, so nothing is stored. With a bundle, the scan also adopts the snapshot's ranges if their count is near the priced one, and a snapshot task covers about 1 GiB. On 200 real workers, 50 unaligned scans shared 40 machines and took 5 s for 2.2 CPU s. |
 | The readers' machines | **Filled one after another** | Two readers on a machine share all first opens. The price assumes two, also for larger machines, because groups share none. |
 | The run merges | Beside the readers; after the fetch; **on the readers' machines, as those end** | There they open nothing new. After the fetch they [ended last](open-price.md#the-deferred-run-is-removed). |
 | Two scans of one join | Each priced alone; **each for its share of the duration** | The blocklist's scan need not end before the pages', and each of its files costs every reader an open. |
@@ -71,5 +71,5 @@ the price's alone. Its fetch starts by reading 96 files in each task, which take
 ## What stands in the way
 
 - The snapshot and the fetch each open every page file: 7,200 changes, or 10 s of this master.
-- The rate is fixed for a driver's life. One that starts beside a saturated master plans for 375 a second, and a rate near a rounding boundary can differ between drivers.
+- The rate is fixed for a driver's life. One that starts beside a saturated master plans for 750 a second however fast that master is, and a duration near 0.4 ms can round either way.
 - Only a MooseFS without `.accept-data-loss` is timed. On other file systems the [snapshot's waits](open-price.md#measuring-the-storage) still decide, and still vary.

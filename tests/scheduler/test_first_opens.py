@@ -1,5 +1,7 @@
 """Layouts and placement for a metadata server that syncs the first open of each file on each mount."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,10 +10,12 @@ from partita.model.task import BundleEntry, SnapshotTask
 from partita.scheduler.commands import StartAttempt
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig, apply_change_seconds
 from partita.scheduler.graph.task_builder import list_intermediate_files
+from partita.scheduler.sizing.fixed_tasks import apply_nominal_capacity
 from partita.scheduler.sizing.merging import MergePlanner
 from partita.scheduler.sizing.pricing import Capacity
 from partita.scheduler.sizing.scan_layout import ScanPricer
 from partita.scheduler.sizing.sizing import limit_wave_size
+from partita.scheduler.sizing.stage_planner import StagePlanner
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import TEST_CONFIG, FakeCluster, get_set_name
 from tests.scheduler.test_measured_storage import record_first_planner
@@ -56,7 +60,7 @@ def run_small_job(directory):
 
 @pytest.mark.parametrize(
     ("change_seconds", "expected_rate"),
-    [(None, None), (0.0001, None), (0.0005, 1500), (0.001, 750), (0.0017, 750), (0.002, 375), (0.5, 375)],
+    [(None, None), (0.0001, None), (0.0002, 3000), (0.0005, 750), (0.001, 750), (0.002, 750), (0.5, 750)],
 )
 def test_rate_is_rounded_and_bounded(change_seconds, expected_rate):
     assert apply_change_seconds(SchedulerConfig(), change_seconds).changes_per_second == expected_rate
@@ -76,6 +80,23 @@ def test_scan_runs_on_the_workers_of_its_snapshot(tmp_path):
     cluster = run_small_job(tmp_path)
     cluster.run_to_commit()
     assert list_opens(cluster, "stage0") == list_opens(cluster, "snapshot0")
+
+
+@pytest.mark.parametrize(("min_bundled_task_count", "is_aligned"), [(None, False), (4, True)])
+def test_scan_into_a_bundle_has_the_ranges_of_its_snapshot(tmp_path, min_bundled_task_count, is_aligned):
+    config = replace(SMALL_CONFIG, min_bundled_task_count=min_bundled_task_count, tail_task_bytes=MEBIBYTE)
+    cluster = start_cluster(tmp_path, config, worker_count=6)
+    cluster.submit_job(plans.build_shuffle_plan(), file_count=70)
+    cluster.run_to_commit()
+    assert (list_opens(cluster, "stage0") == list_opens(cluster, "snapshot0")) == is_aligned
+
+
+def test_fixed_tasks_ignore_the_rate_and_the_bundles():
+    plan, stage_set = plans.build_shuffle_plan(), SimpleNamespace(profiles={})
+    measured_config = replace(DURABLE_CONFIG, min_bundled_task_count=16)
+    planners = (StagePlanner(plan, JobSettings(), CAPACITY, config) for config in (SchedulerConfig(), measured_config))
+    first, second = (apply_nominal_capacity(planner, stage_set) for planner in planners)
+    assert first == second
 
 
 def test_readers_share_workers_and_the_run_merge_follows_them(tmp_path):

@@ -1,7 +1,5 @@
 """Limits and thresholds of the scheduler. See docs/internals/scheduling.md, and the journal entries that it links."""
 
-import math
-
 from msgspec.structs import replace
 
 from partita.model.memory import MAX_TASK_BYTES
@@ -12,8 +10,8 @@ MAX_SCHEDULER_COUNT = 16
 TASK_COST_LOOKUP_COUNT = 100
 """A task's opens, first read, fsync and commit take at most this many lookups' time (journal/machine-scaling.md)."""
 _DECODED_BYTES_PER_SECOND = 128 * MEBIBYTE
-_MAX_RATE_HALVING_COUNT = 5
-"""A slower change has waited in a queue, which does not last as long as the driver."""
+_CHANGE_RATES = ((0.0004, 750), (0.00015, 3000))
+"""The changes per second from each measured duration on. A longer one is mostly a queue, which does not last."""
 
 
 class SchedulerConfig(Record, frozen=True):
@@ -128,11 +126,9 @@ def build_config(lookup_seconds: float, is_storage_remote: bool) -> SchedulerCon
 
 
 def apply_change_seconds(config: SchedulerConfig, change_seconds: float | None) -> SchedulerConfig:
-    """The rate is the nominal one over a power of two, so that the noise of change_seconds rarely changes a layout."""
-    halving_count = min(round(math.log2(1 + (change_seconds or 0) * config.opens_per_second)), _MAX_RATE_HALVING_COUNT)
-    if halving_count < 2:  # A change is about as fast as any other request.
-        return config
-    return replace(config, changes_per_second=config.opens_per_second >> halving_count)
+    """There are few rates, because change_seconds varies fourfold on one server, and should change no layout."""
+    rates = (rate for min_seconds, rate in _CHANGE_RATES if (change_seconds or 0) >= min_seconds)
+    return replace(config, changes_per_second=next(rates, config.changes_per_second))
 
 
 def compute_backoff_seconds(failure_count: int, config: SchedulerConfig) -> float:

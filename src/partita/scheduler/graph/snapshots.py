@@ -13,6 +13,9 @@ _MAX_TASK_FILE_COUNT = 16_384
 _MAX_DIRECTORY_TASK_COUNT = 48
 """Each of these tasks lists the directory, because FUSE serializes the lookups in it."""
 _MAX_TASK_COUNT = 20_000
+_SCANNED_TASK_BYTES = 1 << 30
+_MAX_SCANNED_TASK_COUNT = 256
+"""A scan may adopt the ranges and workers of the snapshot's tasks, so a source of large files gets more of them."""
 _TEXT_TASK_BYTES = 64 << 20
 _FIRST_ROUND_FILE_COUNT = 32
 _FIRST_ROUND_TEXT_FILE_COUNT = 2
@@ -35,6 +38,8 @@ def plan_snapshot_tasks(plan: Plan, source_index: int, start: int = 0) -> list[T
         step = min(step // 4, _TEXT_TASK_BYTES * source.file_count // max(source.estimated_bytes, 1))
         step = max(step, end // _MAX_TASK_COUNT, 1)
     else:
+        files_per_scan = _SCANNED_TASK_BYTES * source.file_count // max(source.estimated_bytes, 1)
+        step = min(step, max(files_per_scan, end // _MAX_SCANNED_TASK_COUNT, _MIN_TASK_FILE_COUNT))
         directory_step = min(source.max_directory_entry_count, end) // _MAX_DIRECTORY_TASK_COUNT
         step = min(max(step, directory_step), _MAX_TASK_FILE_COUNT)
     ranges = [(index, min(index + step, end)) for index in range(start, max(end, 1), step)]

@@ -34,7 +34,7 @@ from partita.scheduler.sizing.input_sizes import (
     requires_single_task,
 )
 from partita.scheduler.sizing.merging import MergePlanner, Reader, list_task_counts
-from partita.scheduler.sizing.pricing import Capacity, compute_read_share
+from partita.scheduler.sizing.pricing import Capacity, compute_read_share, is_bundled
 from partita.scheduler.sizing.profile import Keys, SizeProfile, add_profiles, build_range_profile
 from partita.scheduler.sizing.scan_layout import ScanPricer, build_scan_pricer
 
@@ -45,6 +45,9 @@ _MAX_SPARSE_FILE_COUNT = 4096
 """The description of a sparse fetch task lists every file in its range, whether or not it reads that file."""
 _MIN_SAVED_SECONDS = 3.0
 """A merge level takes longer on busy storage than its price says (journal/exchange-pricing.md)."""
+_MAX_TASK_GROWTH = 1.5
+_MAX_TASK_DIVISOR = 2.5
+"""A scan's tasks may differ this much from their priced size, to match those of the snapshot."""
 _SORT_BUFFER_FILL = 0.8
 """A producer whose rows fit its sort buffer writes them once. The rest allows for whole row groups and estimates."""
 
@@ -89,11 +92,31 @@ class StagePlanner:
                 _, count, is_grouped, _ = pricer.choose_layout(len(sizes), max_bytes)
                 if is_grouped:
                     return grouping.build_scan_groups(profile, count, slot_count, max_bytes, self.config)
+                if (boundaries := self._find_snapshot_cuts(scanned_input, profile, count, max_bytes)) is not None:
+                    return sizing.build_task_specs(profile, boundaries)
                 sizes = sizes if count == len(sizes) else [profile.total_bytes / count] * count
             cuts = sizing.cut_by_sizes(profile, sizes)
         if scanned_input.is_sparse_fetch:
             cuts = np.concatenate((cuts, scanned_input.source_index.first_keys[::_MAX_SPARSE_FILE_COUNT]))
         return sizing.build_task_specs(profile, cuts)
+
+    def _find_snapshot_cuts(
+        self, scanned_input: ResolvedInput, profile: SizeProfile, task_count: int, max_bytes: float
+    ) -> Keys | None:
+        """Return the boundaries of the snapshot's tasks, if those can replace task_count equal ones.
+
+        Each task then has the worker that has opened all its files, and the bundle makes further tasks cheap.
+        """
+        index = scanned_input.source_index
+        count = len(index.files.blocks)
+        is_near = (
+            task_count / _MAX_TASK_GROWTH <= count <= min(task_count * _MAX_TASK_DIVISOR, self.capacity.slot_count)
+        )
+        if not (self.config.changes_per_second and is_bundled(count, self.config) and is_near):
+            return None
+        cuts = index.first_keys[np.cumsum([0, *map(len, index.files.blocks)])]
+        max_bytes = min(max_bytes, _MAX_TASK_GROWTH * profile.total_bytes / max(task_count, count))
+        return cuts if profile.get_range_sizes(cuts).max() <= max_bytes else None
 
     def should_await_run(self, task_set: ResolvedSet, file_count: int) -> bool:
         """Whether the consumers of a retained stage are faster if they wait for the merge of its file_count files."""
