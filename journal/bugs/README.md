@@ -21,11 +21,13 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A registry of classes held each class twice](bug-class-registry-duplicated.md)
 - [Planning a chain of cleaning steps seemed to hang](bug-cleaning-steps-planning-time.md)
 - [A job's cleanup made the next job's input count as changed](bug-cleanup-prevents-reuse.md)
+- [The options of a Click command were sent with a function](bug-click-context-sent.md)
 - [A newer client's `resume` broke an older cluster](bug-client-of-another-version.md)
 - [A damaged spill file changed a variable](bug-client-spill.md)
 - [A client gave up on a job that its driver was right to continue](bug-client-stall-timer.md)
 - [Registering a function froze the program's own methods](bug-client-unpickles-functions.md)
 - [A refresh kept old results after an edit that the code digest omitted](bug-code-digest-omits-edits.md)
+- [A column named row_number escaped the size limit of one task](bug-column-named-like-sort-key.md)
 - [An I/O error at `commit-directory` exited with 70](bug-commit-directory-exit-code.md)
 - [The compaction tasks survived a recomputation of the last stage](bug-compaction-layout-after-recomputation.md)
 - [A comprehension called a function on the elements that its filter rejects](bug-comprehension-filter-ignored.md)
@@ -63,6 +65,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A dataset's relative path followed a later chdir](bug-dataset-follows-chdir.md)
 - [to_arrow and map_batches hid the input from the job's checks](bug-dataset-hides-input-checks.md)
 - [Month-first dates were read day-first in some files](bug-date-orders.md)
+- [A date from a TIME function became midnight](bug-date-result-becomes-midnight.md)
 - [A datetime was rejected for a timestamp in seconds, milliseconds or nanoseconds](bug-datetime-for-timestamp-unit.md)
 - [Decorators of cachetools, toolz and pydantic prevented storing a function](bug-decorator-objects-refused.md)
 - [An append repeats the unchanged branch of a deduplicated union](bug-deduplicated-union-appended-twice.md)
@@ -77,6 +80,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A directory read converted copies of its files](bug-directory-reads-copies.md)
 - [Erased rows stayed in the files of discarded versions](bug-discarded-versions-keep-erased-rows.md)
 - [A diverged copy beside a moved table turns a commit into a failure](bug-diverged-table-copy.md)
+- [The parts of a divided hot key saw different rows on the other side of a join](bug-divided-key-repeats-other-side.md)
 - [No standby replaced a driver that could not write](bug-driver-cannot-write.md)
 - [No standby replaced a driver that only workers could not reach](bug-driver-unreachable-for-workers.md)
 - [A recursion with an empty anchor returned wrong rows](bug-empty-anchor.md)
@@ -93,19 +97,22 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Jobs opened partitions that their filter excludes](bug-excluded-partitions-opened.md)
 - [An executor gave one job the model, class or function of another](bug-executor-serves-two-jobs.md)
 - [A command exited with 2 instead of 5 during a remount](bug-exit-code-during-remount.md)
-- [A module that only workers can import hides its files (open)](bug-failed-lazy-import-is-stale.md)
+- [A module that only workers can import hid its files](bug-failed-lazy-import-is-stale.md)
 - [A submission did not return after a plot](bug-figure-blocks-submission.md)
 - [A function's thread could not open the function's files](bug-file-path-in-thread.md)
+- [A use of fsspec ended reuse in every run](bug-file-system-token-ends-reuse.md)
 - [An update of an absent output had no precondition](bug-first-in-place-update.md)
 - [The first update of a text output deleted the rows of another job](bug-first-text-update.md)
 - [A forced fetch exchanged the range boundaries with every row](bug-forced-fetch-hang.md)
 - [Cleanup deleted other programs' files](bug-foreign-files-deleted.md)
 - [A wait in fsync made tasks smaller](bug-fsync-wait-splits-tasks.md)
 - [A full join failed again on an invalid key beside an empty side](bug-full-join-key-unguarded.md)
+- [Full storage stopped the removal of the trash](bug-full-storage-blocks-removal.md)
 - [Two commands failed on a full file system](bug-full-storage-commands.md)
 - [A changed function was reported as the committed job of 0.5.0](bug-function-ignored-after-upgrade.md)
 - [A Python function replaced DuckDB's `hash`](bug-function-named-hash.md)
 - [A scalar function received timestamps in the worker's time zone](bug-function-time-zone.md)
+- [Every local user could read a function's variables](bug-function-variables-readable.md)
 - [Without a free inode, gc freed nothing](bug-gc-without-inodes.md)
 - [The second retry with a generated job id published an unknown job again](bug-generated-id-unknown-outcome.md)
 - [A generator took a `.gz` file of 0 bytes for one without rows](bug-generator-accepts-empty-archive.md)
@@ -125,6 +132,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A hard-link snapshot committed a refused table version](bug-hard-link-snapshot.md)
 - [A cached failed lookup makes a committed task run again (partly open)](bug-hidden-task-record.md)
 - [A hive key changed with its detected type](bug-hive-key-changed.md)
+- [A host name made a package a requirement of the workers](bug-host-name-names-plugin.md)
 - [The file of hot-key values has mode 620](bug-hot-key-file-mode.md)
 - [An erased URL stayed in the job history as a hot key](bug-hot-key-survives-erasure.md)
 - [A window over a hot key of wide rows exhausted the task's memory](bug-hot-key-window.md)
@@ -133,6 +141,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A hung mount with an output's former inputs delays a job](bug-hung-input-mount.md)
 - [Idle connections used up the driver's descriptors](bug-idle-connections.md)
 - [A row that DuckDB drops under ignore_errors was kept](bug-ignored-errors-unused-column.md)
+- [An indirect import did not end reuse](bug-indirect-import-is-stale.md)
 - [Several results were changed by a cast](bug-inexact-result-casts.md)
 - [An input column replaced the origin of a table's rows](bug-input-column-hides-row-group-id.md)
 - [The readers of one job saw different moments](bug-inputs-at-different-moments.md)
@@ -149,6 +158,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A committed id missed the rows that a smaller deletion vector restored](bug-job-id-misses-restored-rows.md)
 - [`partita_jobs` omitted a job that a new driver only published](bug-job-metric-after-takeover.md)
 - [Six wrong figures on a job's page](bug-job-page-figures.md)
+- [A new job waited for the whole trash](bug-job-waits-for-trash.md)
 - [An invalid join key failed a job although the other side was empty](bug-join-key-with-empty-side.md)
 - [A cluster's planner crashed on a join, a text filter and a deduplication](bug-join-reduction-below-broadcast.md)
 - [`--json` printed invalid JSON](bug-json-escapes.md)
@@ -209,6 +219,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Assignments to a module's attributes were lost, and new subclasses were not listed](bug-module-attributes-and-new-subclasses.md)
 - [A local module and its functions had separate global variables](bug-module-globals-split.md)
 - [Two limits that remain: MooseFS's defaults, and readers that skip invalid files](bug-moosefs-durability-and-staged-files.md)
+- [A MooseFS with its own fsname skipped the durability check](bug-moosefs-fsname-skips-check.md)
 - [A MooseFS snapshot kept a ticket valid](bug-moosefs-snapshot-revived-job.md)
 - [A valid CSV file of multi-line text was called unusable](bug-multiline-csv.md)
 - [A named tuple's fields were swapped, and two valid functions failed](bug-named-tuple-and-row-errors.md)
@@ -223,6 +234,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A row that is longer than the header failed a job under `null_padding`](bug-null-padding-long-row.md)
 - [The union field of a NULL struct was not NULL](bug-null-struct-union-field.md)
 - [A scalar function could not return a NumPy number](bug-numpy-scalar-result.md)
+- [One slow attempt split a whole stage](bug-one-slow-attempt-splits-stage.md)
 - [Two commands failed after a change of the user or umask](bug-other-umask-or-user.md)
 - [A second mount hid an update in place](bug-output-behind-second-mount.md)
 - [A repeated job id misjudged copies of an output's files](bug-output-copy-misjudges-id.md)
@@ -243,7 +255,9 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A table was created that no refresh could copy rows from](bug-partition-name-fails-refresh.md)
 - [A paused subprocess of the driver held jobs in their commit](bug-paused-subprocess.md)
 - [The refusal after chmod -R told the next batch to use an earlier job's id](bug-permission-change-advice.md)
+- [A table variable's placeholder changed the cast of a CSV column, for any value](bug-placeholder-changes-csv-cast.md)
 - [Unfinished jobs of 0.5.0 would keep its wrong plans](bug-plans-of-last-release.md)
+- [Workers lacked the setting of a plugin](bug-plugin-setting-not-sent.md)
 - [Rows beyond number 2^32 of a file took the positions of the next file](bug-position-overflow.md)
 - [A refresh failed for good after a prefix and the loss of a retained run](bug-prefix-of-a-group.md)
 - [Another user could not restart a cluster that was started with umask 077](bug-private-node-records.md)
@@ -264,7 +278,9 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Some appends of missing rows are refused on a new storage directory](bug-refused-anti-join-appends.md)
 - [An update that planning refused reported an earlier night's commit](bug-refused-update-reports-commit.md)
 - [A table stores the lengths and scores of rejected rows](bug-rejected-row-measures.md)
+- [Closed files blocked a durable MooseFS master (partly open)](bug-release-bursts.md)
 - [A remount turned a lost conflict into an unknown outcome](bug-remount-makes-conflict-unknown.md)
+- [Removed intermediate files kept their space](bug-removed-files-keep-space.md)
 - [A commit recreated the directory of a removed table](bug-removed-table-recreated.md)
 - [Renaming the calls of a table variable missed some, and showed in values](bug-renamed-variable-calls.md)
 - [An intact table was called damaged if a commit repeated an appId](bug-repeated-app-id.md)
@@ -328,9 +344,11 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [An instance that its class reaches was restored without `__setstate__`](bug-setstate-skipped.md)
 - [A variable read a setting of the client through query()](bug-setting-in-query-string.md)
 - [The rows of shards depend on the number of slots (fixed)](bug-shard-ties.md)
+- [Sharded output depended on the metadata server's speed](bug-shards-follow-change-rate.md)
 - [A join with a short CSV file failed its integrity check](bug-short-csv-join.md)
 - [A signal during the import of DuckDB aborted the command](bug-signal-during-import.md)
 - [A signal during planning gave exit code 70](bug-signal-during-planning.md)
+- [Slow storage kept a job from its fallback plan](bug-slow-storage-prevents-fallback.md)
 - [Write errors of the spill disk gave wrong rows](bug-spill-corruption.md)
 - [A full or removed spill directory failed jobs](bug-spill-disk.md)
 - [A damaged staged log entry was published, and a removed one stalled its job for ever](bug-staged-entry-damage.md)
@@ -338,6 +356,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [gc expired a job that had just failed](bug-stale-driver-clock.md)
 - [Workers with a stale mount made a job skip an intact file](bug-stale-workers-skip-intact-file.md)
 - [A new driver restarts the stall timeout (fixed unless the driver cannot write)](bug-stall-timeout-restarts.md)
+- [A group ran on one slot beside other jobs](bug-starved-groups.md)
 - [Commands on a copy of a storage directory reached the original's nodes](bug-storage-copy.md)
 - [Ordinary definitions changed or failed in a job](bug-stored-definitions-changed.md)
 - [Stored `msgspec.Struct` and `Enum` classes lost parts of their definition](bug-stored-struct-and-enum-classes.md)
@@ -389,9 +408,13 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [`vacuum` kept other writers' deleted files](bug-vacuum-keeps-other-writers-files.md)
 - [Dates in one valid format made a file bad](bug-valid-dates.md)
 - [A variable from a table changed whether a cast applies to a CSV file's text](bug-variable-changes-csv-cast.md)
+- [A comparison of two variables became a join key, and its invalid cast failed the job](bug-variable-comparison-is-join-key.md)
 - [A variable over files lost collations and saw other macros](bug-variable-copy-loses-state.md)
 - [A bad file in an excluded partition refused SET VARIABLE](bug-variable-excluded-partitions.md)
+- [A filter of a hive key by a table variable changed a cast of a CSV column](bug-variable-filter-on-hive-key.md)
 - [glob() in SET VARIABLE bypassed the listing](bug-variable-glob-unchecked.md)
+- [The guard of table variables missed some casts of CSV columns, and failed valid jobs](bug-variable-guard-misjudges-casts.md)
+- [With ignore_errors, a table variable in IN or BETWEEN dropped a row that DuckDB keeps](bug-variable-in-list-drops-csv-row.md)
 - [Files that SET VARIABLE reads got no content check](bug-variable-input-unchecked.md)
 - [A variable from a table did not act as a constant](bug-variable-is-no-constant.md)
 - [DuckDB listed some patterns of SET VARIABLE itself](bug-variable-listed-by-duckdb.md)
@@ -401,7 +424,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [`glob()` omitted an output that was being replaced](bug-variable-omits-replaced-output.md)
 - [A variable was computed from an empty table](bug-variable-reads-empty-table.md)
 - [A variable over a view read an empty table](bug-variable-reads-empty-view.md)
-- [The value of a table variable decides a cast of a CSV column (open)](bug-variable-simplifies-csv-cast.md)
+- [The value of a table variable decided a cast of a CSV column](bug-variable-simplifies-csv-cast.md)
 - [A --var value changed before the query compared it](bug-variable-value-changed.md)
 - [verify passed an output whose data was lost](bug-verify-page-cache.md)
 - [SIGTERM crashed `verify --storage`](bug-verify-sigterm.md)
@@ -415,6 +438,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A CSV file of words lost its first row](bug-word-table-loses-first-row.md)
 - [A worker ran another body of a function](bug-worker-defines-other-function.md)
 - [A worker exited if it had to start or signal an executor under EMFILE](bug-worker-descriptor-limit.md)
+- [An upgrade on the workers alone did not end reuse](bug-worker-upgrade-is-stale.md)
 - [A worker exited when an executor died at the descriptor limit](bug-worker-vmstat-exit.md)
 - [write_delta refused max_bad_files](bug-write-delta-lacks-bad-files.md)
 - [After `resume` and `gc`, the next update was refused, and an append could be applied twice](bug-writes-after-resume-and-gc.md)
