@@ -20,7 +20,7 @@ the main job's last stage started after 72.7 s, against 26.6 s without those set
 | The run merges | Beside the readers; after the fetch; **on the readers' machines, as those end** | There they open nothing new. After the fetch they [ended last](open-price.md#the-deferred-run-is-removed). |
 | Two scans of one join | Each priced alone; **each for its share of the duration** | The blocklist's scan need not end before the pages', and each of its files costs every reader an open. |
 | `--buckets` | A task for each; **ordinary task sizes** | A bucketed output, and a stage with Python functions, keep a task for each. |
-| 400 scan tasks, on the machines of the fetch | Not built | It would save the fetch's 3,200 opens. By arithmetic, 300 more files and the merge level that they need cost more. |
+| The fetch's machine | **Each slot of a snapshot's machine prefetches files of that task**; 400 scan tasks, so that this covers all files | The second was not built. By arithmetic, its 230 further tasks cost more changes than the 1,900 opens that it saves. |
 
 ## Results
 
@@ -70,6 +70,7 @@ the price's alone. Its fetch starts by reading 96 files in each task, which take
 
 ## What stands in the way
 
-- The snapshot and the fetch each open every page file: 7,200 changes, or 10 s of this master.
+- The snapshot opens every input file, and the fetch most pages again. Prefetching on the snapshot's machines saved only 660 changes in the model, because half of the hints were not sent before the fetch.
+- The aligned scan has 169 tasks and opens nothing new, but gains nothing in the model, which has no contention for cores and undercharges a scan. It was chosen for the real machines' task times.
 - The rate is fixed for a driver's life. One that starts beside a saturated master plans for 750 a second however fast that master is, and a duration near 0.4 ms can round either way.
 - Only a MooseFS without `.accept-data-loss` is timed. On other file systems the [snapshot's waits](open-price.md#measuring-the-storage) still decide, and still vary.

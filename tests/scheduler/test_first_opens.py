@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from partita.model.settings import JobSettings
 from partita.model.task import BundleEntry, SnapshotTask
-from partita.scheduler.commands import StartAttempt
+from partita.scheduler.commands import CommitLayout, PrefetchInput, StartAttempt
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig, apply_change_seconds
 from partita.scheduler.graph.task_builder import list_intermediate_files
 from partita.scheduler.sizing.fixed_tasks import apply_nominal_capacity
@@ -89,6 +89,19 @@ def test_scan_into_a_bundle_has_the_ranges_of_its_snapshot(tmp_path, min_bundled
     cluster.submit_job(plans.build_shuffle_plan(), file_count=70)
     cluster.run_to_commit()
     assert (list_opens(cluster, "stage0") == list_opens(cluster, "snapshot0")) == is_aligned
+
+
+def test_workers_of_the_snapshot_prefetch_its_files(tmp_path):
+    config = replace(SMALL_CONFIG, min_large_wave_size=8, tail_task_bytes=MEBIBYTE)
+    cluster, plan = start_cluster(tmp_path, config, worker_count=16), plans.build_fetch_plan()
+    cluster.submit_job(replace(plan, exchanges=(replace(plan.exchanges[0], estimated_bytes=1 << 30),)), file_count=64)
+    cluster.run_to_set("stage0")
+    cluster.held_command_types = (CommitLayout,)
+    cluster.run_until(lambda: len(cluster.list_commands(PrefetchInput)) == 32)
+    opens = {
+        (item.worker_id, split.file.path) for item in cluster.list_commands(PrefetchInput) for split in item.splits
+    }
+    assert len(opens & list_opens(cluster, "snapshot0")) == 8 * 2 * 2
 
 
 def test_fixed_tasks_ignore_the_rate_and_the_bundles():

@@ -3,12 +3,14 @@
 These are only preferences, and are not stored (journal/first-opens.md).
 """
 
-from collections.abc import Container, Iterator
+from collections import Counter
+from collections.abc import Container, Iterator, Sequence
 from itertools import islice
 
 from partita.model.plan import ExchangeInput, KeyRange, ScanInput
 from partita.scheduler.context import SchedulerContext
 from partita.scheduler.dispatch.workers import Worker
+from partita.scheduler.graph.indexes import SourceIndex
 from partita.scheduler.graph.task_set import TaskSet, TaskState
 
 _MIN_SHARED_FILE_COUNT = 8
@@ -54,6 +56,29 @@ def should_await_readers(task: TaskState, excluded_ids: Container[str], context:
     return any(item in readers or item.awaited_sets == task.task_set.awaited_sets for item in running_sets)
 
 
+def assign_slots(
+    snapshot_set: TaskSet, index: SourceIndex, key_ranges: Sequence[KeyRange], slots: Sequence[Worker]
+) -> list[Worker]:
+    """Returns one of slots for each of key_ranges, if possible on the worker that has opened its files."""
+    free_counts, workers = Counter(slots), {worker.worker_id: worker for worker in slots}
+    chosen_workers: list[Worker | None] = []
+    for key_range in key_ranges:
+        worker = workers.get(_find_snapshot_worker_id(snapshot_set, index, key_range))
+        if worker and free_counts[worker]:
+            free_counts[worker] -= 1
+            chosen_workers.append(worker)
+        else:
+            chosen_workers.append(None)
+    other_slots = free_counts.elements()
+    return [worker or next(other_slots) for worker in chosen_workers]
+
+
+def _find_snapshot_worker_id(snapshot_set: TaskSet, index: SourceIndex, key_range: KeyRange) -> str:
+    """That of the middle file of key_range."""
+    middle = sum(index.find_files(key_range)) // 2
+    return next((task.worker_id for task in snapshot_set.find_tasks(KeyRange(middle, middle + 1))), "")
+
+
 def _iterate_preferred_ids(task: TaskState) -> Iterator[str]:
     task_set = task.task_set
     if task_set.kind not in ("query", "merge"):
@@ -61,9 +86,7 @@ def _iterate_preferred_ids(task: TaskState) -> Iterator[str]:
     inputs = list(zip(task_set.inputs, task_set.get_resolved().inputs, strict=True))
     for set_input, resolved in inputs:
         if isinstance(set_input.declaration, ScanInput) and set_input.snapshot_set:
-            start, end = resolved.source_index.find_files(task.spec.key_range)
-            middle = (start + end) // 2
-            yield from (item.worker_id for item in set_input.snapshot_set.find_tasks(KeyRange(middle, middle + 1)))
+            yield _find_snapshot_worker_id(set_input.snapshot_set, resolved.source_index, task.spec.key_range)
     for reader_set in _list_reader_sets(task_set):
         yield from (item.worker_id for item in reader_set.tasks_by_key)
     indexes = (item.exchange_index for _, item in inputs if isinstance(item.declaration, ExchangeInput))

@@ -14,6 +14,7 @@ from partita.model.assignment import PREFETCH_MEMORY_SHARE
 from partita.model.plan import FetchInput, KeyRange, Plan
 from partita.scheduler.commands import PrefetchInput
 from partita.scheduler.context import SchedulerContext
+from partita.scheduler.dispatch.affinity import assign_slots
 from partita.scheduler.dispatch.scans import Scan
 from partita.scheduler.dispatch.sharing import ReadSharing
 from partita.scheduler.dispatch.workers import Worker
@@ -115,6 +116,9 @@ class Prefetcher:
         if config.changes_per_second and len(slots) >= config.min_large_wave_size and not scan.is_sparse:
             snapshot_set, seconds = scan.task_set.inputs[0].snapshot_set, _CHANGES_PER_HINT / config.changes_per_second
             scan_sets = [item for item in snapshot_set.consumer_sets if item.is_planned] if snapshot_set else []
+            if snapshot_set and count == len(slots):  # Fewer tasks are better spread over the workers.
+                workers = assign_slots(snapshot_set, scan.files.index, key_ranges[:count], slots)
+                hints = [hint._replace(worker=worker) for hint, worker in zip(hints, workers, strict=True)]
             hints = [hint._replace(interval_seconds=seconds, awaited_sets=scan_sets) for hint in _interleave(hints)]
         self._unsent_hints += hints[: config.max_prefetched_task_count]
 
