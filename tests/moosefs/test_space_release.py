@@ -2,9 +2,11 @@
 
 import errno
 import os
+import signal
+import socket
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -13,6 +15,7 @@ from partita.storage.close_pacing import CloseBudget
 from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
 from partita.storage.space_release import MIN_TRUNCATED_BYTES
+from partita.storage.write_slots import hold_write_slot, mark_driver_mount
 from tests.support.cluster import wait_until
 from tests.support.intercepted_storage import intercept_once, run_before
 from tools.moosefs import MooseFs, get_skip_reason, run_local_moosefs
@@ -126,3 +129,41 @@ def test_blocked_writes_of_several_processes_leave_a_full_mount_usable(tmp_path,
             writer.communicate()
         pool.shutdown()
         subprocess.run(["umount", "--lazy", disk_directory], check=True)
+
+
+HOLDER_PROGRAM = """
+import contextlib, os, sys
+from partita.storage import write_slots
+
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+with contextlib.ExitStack() as stack:
+    for _ in range(write_slots._APPENDING_SLOT_COUNT):
+        stack.enter_context(write_slots.hold_write_slot(sys.argv[1], descriptor, is_appending=True))
+    print(flush=True)
+    sys.stdin.read()
+"""
+
+
+def test_write_slots_expire_only_while_their_holder_is_paused(storage):
+    def acquire_slot():
+        with (
+            storage._open("", os.O_RDONLY) as descriptor,
+            hold_write_slot(storage.directory, descriptor, is_appending=True),
+        ):
+            pass
+
+    command = [sys.executable, "-c", HOLDER_PROGRAM, storage.directory]
+    with (
+        ThreadPoolExecutor(1) as pool,
+        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as marker,
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder,
+    ):
+        try:
+            mark_driver_mount(storage.directory, marker)
+            holder.stdout.readline()
+            acquisition = pool.submit(acquire_slot)
+            assert not wait([acquisition], 9).done  # Over two periods.
+            holder.send_signal(signal.SIGSTOP)
+            acquisition.result(30)
+        finally:
+            holder.kill()
