@@ -12,7 +12,7 @@ a second is about 50 serial round trips. A wrapper logged each slow call of `os`
 | A job of 50 files: until its first task | 8.7, 8.1, 8.5 | 6.7, 6.7, 6.7 |
 | The same: from its last task to the client's exit | 4.5, 5.5, 5.5 | 3.2, 3.2, 3.6 |
 
-The second column includes other changes of the same hour. It predates the removal of the first failed option below, which shortened each listing by 0.8 s.
+The second column includes other changes of the same hour. It predates the removal of the first failed option below, after which two runs of the first row took 14.6 and 13.8 s.
 
 ## What each change gains
 
@@ -30,7 +30,7 @@ The counts are from single traces.
 | A history poll starts a second publication only after 5 s | It did so after 1 ms for each output file, and the job ended only after both: 20 more in one trace |
 
 The checks of directories mattered most. With `--overwrite`, 24,000 files in 6,000 directories and 3 ms, a submission took 88 s. With two of the three checks
-changed it took 60 and 49 s, of which the third was 27 s. I did not time it again after changing the third, but a test counts the lookups of all three.
+changed it took 60 and 49 s, and with all three 22 s (single runs). A test counts their lookups.
 
 ## What failed or was not built
 
@@ -43,7 +43,7 @@ changed it took 60 and 49 s, of which the third was 27 s. I did not time it agai
 | A snapshot that opens no file | Routing keys, the ledger, the selection of retained runs and the handling of bad files need every footer before the scan. The scan would pay for the same first opens, so only their overlap with its CPU time could be gained. Not built. |
 | Intents and outcomes as inline records | About 35 round trips and two writes to chunkservers, but a new format for decisions. Not built. |
 
-**Wrong guess:** that fewer calls for each file would shorten the listing. Without any `stat`, a pass at 3 ms took as long.
+**Wrong guess:** that fewer calls for each file would shorten the listing. Without any `stat`, a pass at 3 ms took about as long.
 
 ## What stands in the way
 
@@ -52,4 +52,4 @@ changed it took 60 and 49 s, of which the third was 27 s. I did not time it agai
 - **The commit** took 1.9 to 3.1 s on 200 workers, all of it inside `CommitJob`. It reads 64 footers and writes three files in series, on chunkservers that have just taken the output. The trace does not divide that time.
 - **The synthetic commit of 200 TB misses 5 s.** It took 15.0 and 14.7 s on four cores of the loaded machine. Samples of the second run show about 5 s in the scheduler's checks of 102,400
   tasks, 1.6 s for passing the command to a subprocess, 2.5 s for staging and 2 s for checking every file's size. No step dominates: each is a pass
-  of 0.1 to 0.9 s over all tasks or files, apart from 1.4 s of `stat` calls. I shortened a few passes, and did not time that. Meeting the goal needs the checks to run as tasks commit.
+  of 0.1 to 0.9 s over all tasks or files, apart from 1.4 s of `stat` calls. After a few passes were shortened, one run took 11.1 s, which the varying load may explain. Meeting the goal needs the checks to run as tasks commit.

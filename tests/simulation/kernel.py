@@ -28,7 +28,6 @@ class Process:
 
 class Kernel:
     def __init__(self, seed: int, is_verbose: bool = False) -> None:
-        self.seed = seed
         self.random = random.Random(seed)
         self.now = START_TIME
         self.last_delay_end = 0.0

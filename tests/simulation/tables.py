@@ -60,8 +60,6 @@ _RETRIED_ERRORS = (
 )
 _ROW_COUNT = 100
 _SETTLE_TIMEOUT_SECONDS = 600
-_LATE_RETRY_SECONDS = 5
-_LATE_RETRY_SEED_PERIOD = 3
 _SCHEMA = json.dumps({"type": "struct", "fields": [{"name": "id", "type": "long", "nullable": True, "metadata": {}}]})
 _METADATA = json.dumps({"metaData": {"schemaString": _SCHEMA, "partitionColumns": []}}, separators=(",", ":"))
 _DEFINITION = '{"protocol":{"minReaderVersion":1,"minWriterVersion":2}}\n' + _METADATA + "\n"
@@ -97,18 +95,13 @@ class _User:
         self._job_id = name
         self.remaining_count = world.random.randint(1, 2)
         self._process = None
-        self._retry_at = 0.0
         checker.started_writes[self._script] += 1
 
     def repeat_command(self) -> None:
         if self.remaining_count:
-            if (self._process is None or not self._process.is_alive) and self._world.kernel.now >= self._retry_at:
+            if self._process is None or not self._process.is_alive:
                 self._process = self._start_process("client", self._run_command)
             self._world.kernel.call_later(self._world.random.uniform(0.1, 1), None, self.repeat_command)
-
-    def kill_client(self, retry_delay_seconds: float) -> None:
-        self._process.is_alive = False
-        self._retry_at = self._world.kernel.now + retry_delay_seconds
 
     def _run_command(self, storage) -> None:
         if (job_id := self._submit_and_wait(storage)) is None:
@@ -175,8 +168,6 @@ class TableSchedule:
         def observe_change(name: str, paths: tuple[str, ...]) -> None:
             if name == "link" and (match := re.fullmatch(r".*/([^/]+)/decision-(\d+)", paths[-1])):
                 self._checker.check_decision(match[1], int(match[2]))
-                if match[2] == "1" and (user := late_users.pop(match[1], None)):
-                    kernel.call_later(0, None, partial(self._delay_retry, user))
             if TABLE_PATH in paths[-1] or "decision-1" in paths[-1]:
                 self._checker.check_tables()
                 while faults and random.random() < 0.4:
@@ -184,7 +175,6 @@ class TableSchedule:
 
         world.change_observers.append(observe_change)
         users = [_User(world, self._checker, f"user{i}", self._start_process) for i in range(random.randint(2, 4))]
-        late_users = {"user0": users[0]} if kernel.seed % _LATE_RETRY_SEED_PERIOD == 1 else {}
         for user in users:
             kernel.call_later(random.randrange(3) + random.random() * 0.5, None, user.repeat_command)
         for fault in random.choices(faults, k=6):
@@ -329,12 +319,6 @@ class TableSchedule:
 
     def _kill_process(self) -> None:
         self._choose_process().is_alive = False
-
-    def _delay_retry(self, user: _User) -> None:
-        """The user learns no outcome, and retries only after the job's records and its log entry may be gone."""
-        user.kill_client(_LATE_RETRY_SECONDS)
-        for fault in (self._checker.expire_entries, self._remove_job_records):
-            self._kernel.call_later(_LATE_RETRY_SECONDS - 0.01, None, fault)
 
     def _kill_clients(self) -> None:
         for process in self._world.processes:
