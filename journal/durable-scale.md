@@ -76,3 +76,20 @@ one's scheduler saw slow opens, and avoided them by scanning on 27 of 800 slots.
 
 **Question, written before the run.** Bundles make each fetch task read a slice of every producer's chunk, and pacing relies on the master to avoid slow
 chunkservers. Both have only run in models, and their cost grows with the machines. Do they gain on 200 workers and 30 chunkservers?
+
+**Answer.** The changes fell to a quarter of the full size's, but the job still took 70 to 78 s (commit 24fa74cb, seed 3319, all exact). The run ended before its plain copy, so it has no limit.
+The driver's host took a quarter of its cores, which probably explains a submission of 6 to 8 s.
+
+| Seconds | Job | Snapshots | Scan: median machine, last | Selection | Last stage | Changes |
+|---|---|---|---|---|---|---|
+| With [paced writes](write-pacing.md) | 77.7, 70.4 | 4.4, 4.4 | 6, 12; 8, 14 | 8.2, 5.9 | 42.5, 37.4 | 13,100, 14,700 |
+| Without | 69.9 | 3.4 | 5, 13 | 7.3 | 35.2 | 13,600 |
+
+- Bundles worked: the master now binds only during the snapshots.
+- Pacing lost, and was removed.
+- The scan's files of 20 MB waited 5 to 9 s in fsync while the prefetch read 5 GB/s, and their duplicates started late. The prefetch now waits for the scan.
+- The scan used 40 of the 200 machines, and now has more tasks. One master's rate was measured as 375, 750 and 1,500 changes a second, so the price now has only two values.
+
+## After
+
+**Question, written before the run.** What do all changes gain at the full size, does the prefetch pay for itself there, and what does the loss of a quarter of the workers and the driver cost?
