@@ -20,6 +20,9 @@ scheduler avoided them by scanning on 27 tasks, and still made 7,900.
 
 Those are single runs on one machine, where a change costs a third of what it does on separate ones. Each mount still asks for the location of each chunk, which is not logged.
 
+In three runs of the main job on 200 workers, 159 to 279 exchange files were opened once each, by their producers. The two bundles took 119 to 200 appends and 317 to 368 opens.
+Before, 100 workers had made 6,700 opens of 196 files. The runs differ in size and in other changes, so the gain in seconds was not measured by itself.
+
 ## Finding the offset
 
 The program does not report where it appended. The producer reads the end of each candidate, from the bundle's end backwards, until the checksum of its own
@@ -38,6 +41,7 @@ The entry in the task's record is a hint, and no digest or retained run contains
 | The append fails, times out, or the program is missing | The record has no entry |
 | The bundle is missing, truncated or unreadable | The reader opens the files |
 | Another bundle has taken the name | The index has the wrong checksum, and the reader opens that file |
+| Every copy of a chunk is damaged | The bundle's read fails, then the file's, and the producer runs again. One trial took 20 s, with a mount timeout of 3 s. |
 | A block differs, after a valid index | It fails its checksum as in the file, and the producer runs again |
 | The file is deleted or overwritten, and the bundle is not | The reader gets the committed rows from the bundle |
 

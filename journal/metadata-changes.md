@@ -38,7 +38,8 @@ A task now holds full buffers until they complete a chunk. All its files share a
 **Wrong guess.** From this table I predicted 80,000 changes for the main job. On 400 workers, the old code logged 3.2 sessions for a file of 136 MB, and 2.4 for one of 68 MB.
 The chunkservers were saturated, so data was always waiting in the mount. On 100 workers, whole chunks left the count at 1.4 for a file. The change
 therefore helps only where a task produces bytes more slowly than storage takes them, and it would have left saturated storage idle while the first chunks fill. An
-output file's first 8 MiB are written at once for that reason, which can cost one more session.
+output file's first 8 MiB are written at once for that reason, which can cost one more session. With both, files of 136 MB had 3.4 sessions on 200 workers,
+so **holding chunks gained nothing for the main job.** Each such file cost 13 changes, against 15 on 400 workers before.
 
 ## Modification times
 
