@@ -12,10 +12,12 @@ from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.exchange.bundle import append_to_bundle
+from partita.execution.exchange.copying import copy_blocks
 from partita.execution.exchange.reader import ExchangeReader, TailCache
 from partita.execution.moosefs_checksums import CHUNK_BYTES
 from partita.model.errors import IntermediateFileError
 from partita.model.plan import ALL_KEYS, KeyRange
+from partita.model.task import CopyTask
 from partita.storage.moosefs import APPEND_PROGRAM, can_append_chunks
 from partita.storage.posix import PosixStorage
 from tests.execution.test_exchange_files import SCHEMA, generate_rows, read_rows, write_rows
@@ -111,10 +113,31 @@ def test_reader_continues_with_the_files_after_the_bundle_is_truncated(directori
         assert pa.Table.from_batches(reader.read_batches(KEY_RANGES[1]), SCHEMA) == expected
 
 
-def test_damaged_block_of_a_bundle_is_reported_as_its_file(directories):
-    (file,) = write_files(directories, [9000])
-    with open(directories[0] / BUNDLE_PATH, "r+b") as bundle:
-        os.pwrite(bundle.fileno(), b"damage", 100)
+def test_cached_index_does_not_blame_a_file_for_another_bundle(directories):
+    files = write_files(directories, [9000, 9000, 9000])
+    expected, cache = read_original_rows(files, directories[0]), TailCache()
+    with ExchangeReader(files, ALL_KEYS, SCHEMA, create_context(directories[2]), cache):
+        (directories[0] / BUNDLE_PATH).unlink()
+    write_files(directories, [9500] * 4)
+    for key_range, expected_rows in zip(KEY_RANGES, expected, strict=True):
+        with ExchangeReader(files, key_range, SCHEMA, create_context(directories[2]), cache) as reader:
+            assert pa.Table.from_batches(reader.read_batches(key_range), SCHEMA) == expected_rows
+
+
+def damage_block(path):
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), b"damage", 100)
+
+
+@pytest.mark.parametrize("row_count", [50, 9000])
+def test_damaged_block_is_an_error_only_if_the_file_has_it_too(directories, tmp_path, row_count):
+    (file,) = write_files(directories, [row_count])
+    *_, expected = read_original_rows([file], directories[0])
+    damage_block(directories[0] / BUNDLE_PATH)
+    (context := create_context(directories[2])).local_directory = tmp_path
+    assert read_rows([file], ALL_KEYS, context) == expected
+    assert read_rows(list(copy_blocks(CopyTask(ALL_KEYS, (file,)), context)), ALL_KEYS, context) == expected
+    damage_block(directories[0] / file.path)
     with pytest.raises(IntermediateFileError, match=file.path):
         read_rows([file], ALL_KEYS, create_context(directories[2]))
 

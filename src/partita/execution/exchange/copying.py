@@ -7,11 +7,9 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
-from partita.execution.exchange.format import verify_block
 from partita.execution.exchange.local_files import LocalFileWriter
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.writer import write_index
-from partita.execution.read_errors import translate_read_errors
 from partita.model.task import CopyTask, ExchangeFile
 
 
@@ -27,11 +25,8 @@ def copy_blocks(task: CopyTask, context: TaskContext) -> Iterator[ExchangeFile]:
             with LocalFileWriter(path := context.get_local_path(index)) as output:
                 for extent, content in extents:
                     blocks = extent.blocks.copy()
-                    start = int(blocks["offset"][0])
-                    with translate_read_errors(source_path):
-                        for offset, size_bytes, block_hash in blocks[["offset", "stored_bytes", "hash"]].tolist():
-                            verify_block(content.slice(offset - start, size_bytes), offset, block_hash)
-                    blocks["offset"] += output.size_bytes - start
+                    content = extent.file.verify_extent(content, blocks)
+                    blocks["offset"] += output.size_bytes - int(blocks["offset"][0])
                     entries += blocks.tolist()
                     output.write(content)
                     output.write(bytes(-content.size % 8))

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +20,7 @@ from partita.execution.exchange.format import (
     decode_index,
     get_index_size,
     get_routing_keys,
+    verify_block,
 )
 from partita.execution.exchange.retained_rows import translate_rows
 from partita.execution.read_errors import track_read, translate_read_errors
@@ -30,6 +32,8 @@ from partita.model.plan import ALL_KEYS, KeyRange
 from partita.model.position_map import PositionMap
 from partita.model.task import ExchangeFile
 
+_Result = TypeVar("_Result")
+
 
 @dataclass(frozen=True, slots=True)
 class FileTail:
@@ -38,8 +42,6 @@ class FileTail:
     index: BlockIndex
     content: pa.Buffer | None
     """The whole file, if it is small."""
-    has_valid_entry: bool
-    """False if the file's bundle has another index."""
 
     @property
     def size_bytes(self) -> int:
@@ -92,10 +94,9 @@ class ExchangeFileReader:
             if index_bytes > tail.size:
                 tail = self._read_range(size_bytes - index_bytes, size_bytes)
             index = decode_index(memoryview(tail)[-index_bytes:], self.file.checksum)
-        return FileTail(index, tail if tail.size == size_bytes else None, self.bundles is not None)
+        return FileTail(index, tail if tail.size == size_bytes else None)
 
     def set_tail(self, tail: FileTail) -> None:
-        self.bundles = self.bundles if tail.has_valid_entry else None
         self.blocks = select_blocks(tail.index, self._key_range).copy()
         self._content = tail.content
         if self.is_in_memory:
@@ -120,11 +121,14 @@ class ExchangeFileReader:
     ) -> list[pa.RecordBatch]:
         """Verifies the blocks, and returns their rows in key_range."""
         offsets, sizes = blocks["offset"].tolist(), blocks["stored_bytes"].tolist()
-        with translate_read_errors(self.file.path):
-            batches = [
-                decode_block(extent.slice(offset - offsets[0], size), entry, schema)
+
+        def decode_blocks(content: pa.Buffer) -> list[pa.RecordBatch]:
+            return [
+                decode_block(content.slice(offset - offsets[0], size), entry, schema)
                 for entry, offset, size in zip(blocks.tolist(), offsets, sizes, strict=True)
             ]
+
+        batches = self._check_extent(decode_blocks, extent, blocks)
         stored_row_count = sum(map(len, batches))
         for index in {0, len(batches) - 1}:
             batches[index] = _trim_batch(batches[index], key_range)
@@ -135,6 +139,26 @@ class ExchangeFileReader:
             return batches
         assert self.position_map is not None
         return list(filter(len, (translate_rows(batch, reference, self.position_map) for batch in batches)))
+
+    def verify_extent(self, extent: pa.Buffer, blocks: BlockIndex) -> pa.Buffer:
+        """Returns the verified bytes of the blocks, which the caller must use in place of extent."""
+
+        def verify_blocks(content: pa.Buffer) -> pa.Buffer:
+            for offset, size_bytes, block_hash in blocks[["offset", "stored_bytes", "hash"]].tolist():
+                verify_block(content.slice(offset - int(blocks["offset"][0]), size_bytes), offset, block_hash)
+            return content
+
+        return self._check_extent(verify_blocks, extent, blocks)
+
+    def _check_extent(self, check: Callable[[pa.Buffer], _Result], extent: pa.Buffer, blocks: BlockIndex) -> _Result:
+        """Only bytes that were read from the file itself can show that it is corrupt."""
+        if self.file.bundle_entry:
+            with suppress(CorruptDataError):
+                return check(extent)
+            self.bundles, start = None, int(blocks["offset"][0])
+            extent = self._read_range(start, start + extent.size)
+        with translate_read_errors(self.file.path):
+            return check(extent)
 
     def close(self) -> None:
         descriptor, self._descriptor = self._descriptor, None
@@ -166,8 +190,8 @@ class ExchangeFileReader:
         path = self.file.path
         with translate_read_errors(path, (start, end)), track_read(path, (start, end)):
             content = None
-            if self.bundles and (entry := self.file.bundle_entry):
-                content = self.bundles.read_range(entry, start, end, buffer, self._should_bypass_cache)
+            if (bundles := self.bundles) and (entry := self.file.bundle_entry):
+                content = bundles.read_range(entry, start, end, buffer, self._should_bypass_cache)
             if content is None:
                 with self._open_file() as descriptor:
                     content = read_pages(descriptor, start, end, buffer)
