@@ -1,6 +1,8 @@
 """A process closes a bounded number of files on MooseFS in each report interval."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -42,3 +44,19 @@ def test_verify_opens_a_bounded_number_of_files_in_each_interval(storage, clock,
     clock.sleep = lambda _: setattr(clock, "now", clock.now + 1)
     times = run_file_checks(storage, lambda _: clock.now, range(7), None)
     assert times == [0] * 4 + [REPORT_INTERVAL_SECONDS] * 3
+
+
+def test_held_files_of_tasks_leave_descriptors_for_a_later_exchange_reader(tmp_path):
+    program = """
+import os, pathlib, resource, sys
+from partita.storage import close_pacing
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+close_pacing.is_on_moosefs = lambda _: True
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+for index in range(close_pacing.MAX_CLOSE_COUNT + 1024):
+    close_pacing.defer_task_close(pathlib.Path(sys.argv[1]), f"{index}.part", descriptor)
+for _ in range(1024 * 3 // 4):
+    os.dup(descriptor)
+"""
+    subprocess.run([sys.executable, "-c", program, tmp_path], check=True)

@@ -45,14 +45,16 @@ class CloseBudget:
 class DeferredCloser:
     """Keeps the files beyond the budget open, and closes them in later intervals. Its callers never wait."""
 
-    def __init__(self, budget: CloseBudget) -> None:
+    def __init__(self, budget: CloseBudget, max_held_fraction: float = 1 / 4) -> None:
+        """max_held_fraction is a share of the process's descriptor limit."""
         self._budget = budget
+        self._max_held_fraction = max_held_fraction
         self._descriptors: dict[str, int] = {}
         self._lock = threading.Lock()
 
     def close_file(self, path: str, descriptor: int) -> None:
-        """descriptor must be read-only. At most a quarter of the process's descriptors are held."""
-        max_held_count = min(_MAX_HELD_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4)
+        """descriptor must be read-only."""
+        max_held_count = min(_MAX_HELD_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] * self._max_held_fraction)
         with self._lock:
             can_hold = path not in self._descriptors and len(self._descriptors) < max_held_count
             if can_hold and not self._budget.try_reserve():
@@ -74,8 +76,11 @@ class DeferredCloser:
 
 
 deferred_closer = DeferredCloser(CloseBudget())
-_task_closer = DeferredCloser(CloseBudget(max(MAX_CLOSE_COUNT // len(os.sched_getaffinity(0)), 1)))
-"""By default, a worker has one executor for each core, and they share its mount."""
+_task_closer = DeferredCloser(CloseBudget(max(MAX_CLOSE_COUNT // len(os.sched_getaffinity(0)), 1)), 1 / 16)
+"""By default, a worker has one executor for each core, and they share its mount.
+
+The exchange readers of a later task may use three quarters of the descriptors.
+"""
 
 
 def defer_task_close(job_directory: Path, path: str, descriptor: int) -> None:
