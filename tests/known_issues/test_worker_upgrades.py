@@ -7,6 +7,7 @@ import partita
 from tests.api.test_function_reuse import install_scorer
 from tests.support.cluster import Cluster
 from tests.support.known_issues import expect_known_issue, mark_known_issue
+from tests.support.stored_functions import run_python
 
 
 @mark_known_issue("another build of the submitter's package version on the workers alone does not end reuse")
@@ -32,3 +33,15 @@ def test_changed_build_of_the_workers_ends_reuse(tmp_path, monkeypatch):
     assert scores[0] == 1
     with expect_known_issue():
         assert scores[1] == 2
+
+
+@mark_known_issue("a package that installed code imports by a name in a string is no part of a function's digest")
+def test_upgrade_of_a_package_that_installed_code_imports_ends_reuse(tmp_path):
+    program = "import pydoc, sys; sys.path.append('site-packages')\nfrom partita.udf.capture import capture_code\n"
+    program += "code = capture_code(get_score := lambda: pydoc.locate('text_scorer.get_score')())\n"
+    program += "print(get_score(), bool(code.unreusable_reason or 'text-scorer' in code.package_versions))"
+    install_scorer(tmp_path, 1)
+    score, is_covered = run_python("-c", program, cwd=tmp_path).split()
+    assert score == "1"
+    with expect_known_issue():
+        assert is_covered == "True"

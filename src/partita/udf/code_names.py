@@ -20,8 +20,9 @@ REFLECTION_NAMES = {
     *("globals", "vars", "getattr", "eval", "exec", "getmembers", "__dict__", "__globals__", "f_globals"),
     *("__subclasses__", "__import__", "import_module", "modules"),
 }
-_IMPORT_FUNCTION_NAMES = ("import_module", "__import__")
+IMPORT_FUNCTION_NAMES = ("import_module", "__import__")
 _REGISTRATION_NAMES = ("create_function", "map_batches")
+_CONSTANT_ARGUMENT_PATTERN = re.compile("LOAD_CONST|LOAD_SMALL_INT|BUILD_LIST|LIST_EXTEND")
 _STORE_OPERATIONS = ("STORE_ATTR", "STORE_SUBSCR", "DELETE_ATTR", "DELETE_SUBSCR")
 
 
@@ -41,7 +42,7 @@ class CodeNames:
 
     @property
     def has_dynamic_import(self) -> bool:
-        return not self.all_names.isdisjoint(_IMPORT_FUNCTION_NAMES)
+        return not self.all_names.isdisjoint(IMPORT_FUNCTION_NAMES)
 
 
 @functools.lru_cache(4096)
@@ -77,16 +78,39 @@ def collect_code_names(code: CodeType, package: str | None = None, *, is_recursi
 
 
 def list_computed_imports(code: CodeType, variables: Mapping[str, object]) -> Iterator[str]:
-    """Yields the first argument of each use of import_module or __import__, in which `*` is an unknown rest."""
+    """Yields the name that each use of import_module or __import__ imports, in which `*` is an unknown rest."""
     for instructions in map(_list_instructions, walk_code(code)):
-        instructions = [item for item in instructions if item.opname != "PUSH_NULL"]
+        instructions = [item for item in instructions if item.opname not in ("PUSH_NULL", "PRECALL", "KW_NAMES")]
         for index, item in enumerate(instructions):
-            if item.argval in _IMPORT_FUNCTION_NAMES and re.match("LOAD_(?!CONST)", item.opname):
-                argument, *following = instructions[index + 1 : index + 3]
-                text = argument.argval if argument.opname == "LOAD_CONST" else None
-                text = variables.get(argument.argval) if argument.opname == "LOAD_GLOBAL" else text
-                is_whole = bool(following) and following[0].opname in ("PRECALL", "CALL")
-                yield text + ("" if is_whole else "*") if type(text) is str else "*"
+            if item.argval not in IMPORT_FUNCTION_NAMES:
+                continue
+            if item.opname == "IMPORT_FROM" and instructions[index + 1].argval != item.argval:
+                yield "*"
+            elif re.match("LOAD_(?!CONST)", item.opname):
+                yield _read_imported_name(instructions[index:], variables)
+
+
+def _read_imported_name(instructions: list[dis.Instruction], variables: Mapping[str, object]) -> str:
+    """instructions begin with the one that loads the import function."""
+
+    def read_text(item: dis.Instruction) -> str:
+        value = item.argval if item.opname == "LOAD_CONST" else None
+        value = variables.get(item.argval) if item.opname in ("LOAD_GLOBAL", "LOAD_NAME") else value
+        return value if type(value) is str else ""
+
+    calls = (index for index, item in enumerate(instructions) if item.opname in ("CALL", "CALL_KW"))
+    end = next((index for index in calls if _get_start(instructions[index]) <= _get_start(instructions[0])), 0)
+    if not (arguments := instructions[1 : end and end - (instructions[end].opname == "CALL_KW")]):
+        return "*"
+    text = read_text(arguments[0])
+    if not text or not all(_CONSTANT_ARGUMENT_PATTERN.fullmatch(item.opname) for item in arguments[1:]):
+        text = re.split("[{%]", text)[0] + "*"  # It may be a format.
+    is_relative = text.startswith(".") and instructions[end].arg == 2
+    return f"{package}.{text.lstrip('.')}" if is_relative and (package := read_text(arguments[-1])) else text
+
+
+def _get_start(item: dis.Instruction) -> tuple[int, int]:
+    return (item.positions.lineno or 0, item.positions.col_offset or 0) if item.positions else (0, 0)
 
 
 @functools.lru_cache(4096)
@@ -105,7 +129,7 @@ def list_paths(code: CodeType) -> list[tuple[tuple[str, ...], Access]]:
     `from a import b as c` gives ((c, b), "import").
     """
     instructions, paths = _list_instructions(code), list[tuple[tuple[str, ...], Access]]()
-    starts = [(item.positions.lineno or 0, item.positions.col_offset or 0) for item in instructions if item.positions]
+    starts = list(map(_get_start, instructions))
     calls = [index for index, item in enumerate(instructions) if re.fullmatch("CALL(_KW|_FUNCTION_EX)?", item.opname)]
     call_counts = Counter(starts[index] for index in calls)
     discard_starts = {starts[index] for index in calls if instructions[index + 1].opname in ("POP_TOP", "PRINT_EXPR")}

@@ -167,7 +167,9 @@ class Dependencies:
         is_named = any(value is builtins.hash for value in self.named_values)
         return "it" if is_named or self.hasher.references.has_hash_builtin else None
 
-    def find_used_code(self, roots: Collection[VariableKey] = ()) -> tuple[set[VariableKey], dict[FunctionType, None]]:
+    def find_used_code(
+        self, roots: Collection[VariableKey] = (), reflection_names: set[str] = REFLECTION_NAMES
+    ) -> tuple[set[VariableKey], dict[FunctionType, None]]:
         """Returns the variables that the function or roots hold or name, transitively, with their code."""
         keys, functions = set(roots), dict[FunctionType, None]()
         pending = [self.function, *(self.descriptions[key] for key in sorted(roots))]
@@ -189,7 +191,7 @@ class Dependencies:
                 or key in self.changes.changed_keys
                 or key in self.changes.configured_keys
                 or name in used_names
-                or used_names & REFLECTION_NAMES
+                or used_names & reflection_names
                 or (key.module_name, owner_name) in class_names
             }
             pending = [self.descriptions[key] for key in sorted(new_keys)]
@@ -252,7 +254,8 @@ class Dependencies:
 def _list_computed_imports(names: CodeNames, values: Iterable[object]) -> set[str]:
     """A computed name is assumed to begin with one of the code's strings. A worker cannot import another."""
     texts = names.strings | {value for value in values if type(value) is str} if names.has_dynamic_import else ()
-    return {name for text in texts if _MODULE_NAME_PATTERN.fullmatch(name := text.rstrip("."))}
+    prefixes = (re.split(r"\.[{%]", text)[0].rstrip(".") for text in texts)  # As in "package.{}".
+    return set(filter(_MODULE_NAME_PATTERN.fullmatch, prefixes))
 
 
 def _read_source(spec: ModuleSpec) -> ModuleSource:

@@ -7,12 +7,14 @@ import abc
 import ctypes
 import dataclasses
 import functools
+import importlib
 import inspect
 import io
 import logging
 import marshal
 import os
 import pickle
+import pkgutil
 import re
 import sys
 import types
@@ -73,6 +75,8 @@ _PICKLE_PROTOCOL = 5
 """Reduces an array to a view of its buffer instead of a copy."""
 _MARSHAL_VERSION = 2
 """Later versions record which strings are shared."""
+IMPORTER_IDS = frozenset(map(id, (importlib.import_module, __import__, pkgutil.resolve_name, exec)))
+"""Of the functions that import a module which a string names."""
 _MIN_BULK_LENGTH = 32
 _SORT_KEY_OBJECT_COUNT = 16
 _MIN_CYCLE_SIZE, _MAX_CYCLE_COPY_COUNT = 300, 8
@@ -93,6 +97,8 @@ class Description:
     """The instances whose pickle drops an attribute that cannot be pickled."""
     holds_module: bool = False
     """Whether a container or instance refers to a module."""
+    holds_importer: bool = False
+    """Whether one refers to a function of IMPORTER_IDS."""
     classes: dict[type, bool] = field(default_factory=dict)
     """Those of the reached instances, each with whether the pickle of an instance holds its own hash()."""
 
@@ -208,6 +214,8 @@ class _Traversal:
     def _hash_parts(self, value: Any) -> str:
         parts = self._list_parts(value)
         self._result.holds_module |= type(value) is not types.FunctionType and types.ModuleType in map(type, parts)
+        if type(value) is not types.FunctionType:
+            self._result.holds_importer |= not IMPORTER_IDS.isdisjoint(map(id, parts))
         return _hash_texts(map(self._get_token, parts))
 
     def _get_token(self, value: Any) -> str:
