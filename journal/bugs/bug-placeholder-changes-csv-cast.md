@@ -14,7 +14,8 @@ error, so a filter on it stays above a cast, whereas a filter on a constant reac
 | Imitate DuckDB's pushdown of filters | It would have to repeat the rules for joins, unions, aggregates and windows. Not built. |
 | **Let three samples only remove casts, and inline the projection of placeholders** | Chosen (`duckdb_adapter/variable_casts.py`, `csv_casts.py`). |
 
-**Limits.** The first symptom remains if no sample fits the variable's type, as for a struct, or if each sample contradicts another term of the filter.
+**Limits.** The first symptom remains if no sample fits the variable's type, as for a struct, or if each sample contradicts a constant term of the filter.
+Two variables that bound a range are [sampled separately](bug-variable-range-changes-csv-cast.md).
 
 **Cost.** About six more optimizations of a query that has a reader's cast, in a script with a table variable. Not timed.
 

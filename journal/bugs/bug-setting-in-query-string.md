@@ -11,8 +11,9 @@ comment ending in U+00A0 was refused.
 
 A computed string escaped that, and so did a call that the binder evaluates, as in `range(current_setting('threads'))` or `LIMIT`. Each query is now also bound
 under a macro that hides the other settings (`binding/setting_reads.py`). A call that names the catalog, as `system.main.current_setting`, bypasses that macro, so it is
-checked in each syntax tree that the replacement of readers visits, which includes computed strings. It remains unseen only in the argument of a table function or in `LIMIT`,
-within a string that a macro with parameters passes to `query()`.
+checked in each syntax tree that the replacement of readers visits, which includes computed strings. Only the binder computes the string that a macro with parameters passes to `query()`,
+and a second tester got the planner's thread count from `range()` in such a string. So a macro also hides `query`, and removes the catalog from the calls in its argument.
+A macro that itself calls `system.main.query`, or a comment within the qualified name, would still bypass both.
 
 A script's own macro named `current_setting` also replaced the job's time zone by its result. The planner's calls now name the catalog.
 

@@ -144,6 +144,13 @@ def test_qualified_setting_in_a_macro_is_refused():
     assert_refused(macro, "FROM range(thread_count())", "describes a single process")
 
 
+@pytest.mark.parametrize("name", ["system.main.current_setting", 'SYSTEM . "current_setting"'])
+def test_qualified_setting_in_the_query_string_of_a_macro_is_refused(name):
+    macro = "CREATE MACRO run_query(sql) AS TABLE FROM query('FROM ' || sql)"
+    assert_refused(macro, f"FROM run_query($$range({name}('threads'))$$)", "describes a single process")
+    assert_matches_duckdb(macro, f"FROM run_query($$range({name}('integer_division')::INT + 2)$$)")
+
+
 def test_qualified_setting_that_affects_results_is_read():
     assert_matches_duckdb("SET TimeZone = 'Asia/Tokyo'", "FROM range(length(system.current_setting('TimeZone')))")
 

@@ -106,6 +106,7 @@ def test_variable_may_occur_twice_beside_a_cast(items):
         f"id < {FIRST}",
         f"id >= {FIRST} - 3 AND id < 3",
         f"id BETWEEN {SECOND} AND {FIRST}",
+        f"id >= {SECOND} AND id < {FIRST}",
         f"x < {FIRST}",
         f"day < {FIRST}",
         f"day < {FIRST} AND id < {FIRST}",
@@ -136,3 +137,11 @@ def test_zero_is_accepted_with_too_many_variables_to_probe():
 def test_implicit_comparison_of_a_variable_and_a_constant_is_refused(condition):
     with pytest.raises(UnsupportedQueryError, match="a condition on a variable from a table alone"):
         run_script(format_script(f"SELECT id FROM {LENIENT_PRICES} WHERE {condition}", 4))
+
+
+def test_range_between_date_variables_stops_a_cast():
+    Path("days.csv").write_text("day,price\n2024-01-02,2.50\n2024-01-09,0.50\n")
+    query = f"FROM (SELECT day, price::INT AS x FROM 'days.csv') WHERE day >= {FIRST} AND day < {SECOND}"
+    variables = "SET VARIABLE first = (SELECT low FROM days); SET VARIABLE second = (SELECT low + 7 FROM days);"
+    table = "CREATE TABLE days AS SELECT DATE '2024-01-01' AS low;"
+    assert_matches_duckdb(f"{table} {variables} COPY ({query}) TO 'output' (FORMAT parquet)")

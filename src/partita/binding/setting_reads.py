@@ -18,12 +18,18 @@ _SHADOWING_MACRO = (
     f"THEN name ELSE '{_PREFIX}' || name END)"
 )
 """The binder rejects an unknown setting, and TRY cannot suppress that."""
+_CATALOG_PATTERN = r'(?i)"?\bsystem"?\s*\.\s*(?:"?main"?\s*\.\s*)?("?(?:current_setting|query)"?\s*\()'
+_QUERY_MACRO = (
+    f"CREATE MACRO IF NOT EXISTS query({_PREFIX}sql) AS TABLE "
+    f"FROM system.main.query(system.main.regexp_replace({_PREFIX}sql, '{_CATALOG_PATTERN}', '\\1', 'g'))"
+)
+"""Removes the catalog from the calls in SQL that only the binder computes, so that they reach these macros."""
 
 
 def check_setting_reads(query: str, binder: Binder) -> None:
     """No transaction may be open. Any other error of query recurs when it is bound."""
     try:
-        find_plan_scans(query, binder, _SHADOWING_MACRO)
+        find_plan_scans(query, binder, f"{_SHADOWING_MACRO}; {_QUERY_MACRO}")
     except PlanningError as error:
         if match := re.search(rf"{_PREFIX}(\w*)", str(error)):
             check_readable_setting(match[1])

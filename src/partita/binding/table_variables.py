@@ -168,10 +168,10 @@ class TableVariables:
             self._binder.run_statement("ROLLBACK")
 
     @contextmanager
-    def assume_sample(self, texts: Sequence[str]) -> Iterator[None]:
-        """Like assume_values. Each variable is the first of texts that its type accepts, or stays a placeholder."""
+    def assume_sample(self, texts: Sequence[str], query_indexes: Sequence[int]) -> Iterator[None]:
+        """Like assume_values. Each of these variables is the first of texts that its type accepts, if there is one."""
         with self.assume_values({}):
-            for item in self._variables.values():
+            for item in (item for item in self._variables.values() if item.query_index in query_indexes):
                 value = f"coalesce({', '.join(f'TRY_CAST({quote_string(text)} AS {item.type})' for text in texts)})"
                 if self._binder.evaluate_expression(f"{value} IS NOT NULL"):
                     self._define_constant(item, value)

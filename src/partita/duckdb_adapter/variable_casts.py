@@ -4,12 +4,15 @@ A placeholder can raise an error, so DuckDB does not push a filter on it below a
 reaches the scan, where it stops the reader's casts.
 """
 
+import re
 import sys
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
 from dataclasses import replace
+from itertools import product
 
 from partita.duckdb_adapter.binder import Binder
+from partita.duckdb_adapter.bound_expressions import VARIABLE_PREFIX
 from partita.duckdb_adapter.bound_query import BoundQuery
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, walk_plan
 from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS, find_reader_casts
@@ -29,15 +32,23 @@ def remove_stopped_casts(
     query: BoundQuery,
     sources: Mapping[str, Source],
     binder: Binder,
-    assume_sample: Callable[[Sequence[str]], AbstractContextManager[None]],
+    assume_sample: Callable[[Sequence[str], Sequence[int]], AbstractContextManager[None]],
 ) -> BoundQuery:
     """query is the binding of sql. A scan keeps its casts unless it has none under some sample."""
+    if not any(query.reader_casts.values()):
+        return query
     csv_sources = {name: source for name, source in sources.items() if source.casts_text}
-    for texts in _SAMPLES if any(query.reader_casts.values()) else ():
-        with suppress(PlanningError), assume_sample(texts):
+    indexes = sorted(set(map(int, re.findall(rf"{VARIABLE_PREFIX}(\d+)", str(binder.serialize_plan(sql))))))
+    removed_scans: set[int] = set()
+    # Equal values contradict `x >= low AND x < high`, so DuckDB removes the scan. Then each variable is sampled alone.
+    for subset, texts in product([indexes, *([index] for index in indexes)], _SAMPLES):
+        if subset is not indexes and not any(map(query.reader_casts.get, removed_scans)):
+            break
+        with suppress(PlanningError), assume_sample(texts, subset):
             casts = find_reader_casts(sql, csv_sources, binder, CastBounds(0, sys.maxsize))
             plan = binder.optimize_query(sql, (*TABLE_ONLY_OPTIMIZERS, "cte_inlining"))
             scan_indexes = {node["table_index"] for node in walk_plan(plan) if node["type"] == "LOGICAL_GET"}
+            removed_scans |= query.reader_casts.keys() - scan_indexes
             kept_casts = {i: item for i, item in query.reader_casts.items() if i in casts or i not in scan_indexes}
             query = replace(query, reader_casts=kept_casts)
     return query
