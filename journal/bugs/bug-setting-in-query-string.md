@@ -13,7 +13,8 @@ A computed string escaped that, and so did a call that the binder evaluates, as 
 under a macro that hides the other settings (`binding/setting_reads.py`). A call that names the catalog, as `system.main.current_setting`, bypasses that macro, so it is
 checked in each syntax tree that the replacement of readers visits, which includes computed strings. Only the binder computes the string that a macro with parameters passes to `query()`,
 and a second tester got the planner's thread count from `range()` in such a string. So a macro also hides `query`, and removes the catalog from the calls in its argument.
-A macro that itself calls `system.main.query`, or a comment within the qualified name, would still bypass both.
+DuckDB rejects a nested `query()` under that macro, which at first hid even plain calls there; such a query is bound again without it.
+A qualified call in a macro's string remains unseen in a nested or qualified `query()` (`tests/known_issues/test_sql.py`).
 
 A script's own macro named `current_setting` also replaced the job's time zone by its result. The planner's calls now name the catalog.
 

@@ -1,10 +1,11 @@
 """Open bugs of the planner and the executor."""
 
 import duckdb
+import pytest
 from deltalake import DeltaTable
 
 from partita.client.request import JobRequest
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import PermanentTaskError, UnsupportedQueryError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from tests.support.in_process_cluster import InProcessCluster
@@ -84,3 +85,11 @@ def test_filter_by_a_struct_variable_stops_the_cast_of_a_csv_reader(tmp_path):
     run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     with expect_known_issue():
         assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows
+
+
+@mark_known_issue("no macro can intercept a qualified call in a nested query()")
+def test_qualified_setting_in_a_nested_query_of_a_macro_is_refused(tmp_path):
+    macro = "CREATE MACRO run_query(sql) AS TABLE FROM query(sql);"
+    query = "FROM run_query($$FROM query('FROM range(system.main.current_setting(''threads''))')$$)"
+    with expect_known_issue(), pytest.raises(UnsupportedQueryError, match="a single process"):
+        run_script(f"{macro} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")

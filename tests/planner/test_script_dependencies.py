@@ -130,6 +130,7 @@ def test_variable_that_reads_the_state_of_the_client_is_refused(value, message):
     [
         "FROM range(current_setting('threads'))",
         "FROM pages LIMIT current_setting('threads')",
+        "FROM query($$FROM query('FROM range(current_setting(''threads''))')$$)",
         "FROM range(system.main.current_setting('threads'))",
         "FROM pages LIMIT SYSTEM.current_setting('thr' || 'eads')",
         "FROM query('FROM range(system.main.current_' || $$setting('threads'))$$)",

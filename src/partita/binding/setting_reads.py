@@ -18,21 +18,23 @@ _SHADOWING_MACRO = (
     f"THEN name ELSE '{_PREFIX}' || name END)"
 )
 """The binder rejects an unknown setting, and TRY cannot suppress that."""
-_CATALOG_PATTERN = r'(?i)"?\bsystem"?\s*\.\s*(?:"?main"?\s*\.\s*)?("?(?:current_setting|query)"?\s*\()'
+_CATALOG_PATTERN = r'(?i)"?\bsystem"?\s*\.\s*(?:"?main"?\s*\.\s*)?("?current_setting"?\s*\()'
 _QUERY_MACRO = (
-    f"CREATE MACRO IF NOT EXISTS query({_PREFIX}sql) AS TABLE "
-    f"FROM system.main.query(system.main.regexp_replace({_PREFIX}sql, '{_CATALOG_PATTERN}', '\\1', 'g'))"
+    "CREATE MACRO IF NOT EXISTS query(__partita_sql) AS TABLE "
+    f"FROM system.main.query(system.main.regexp_replace(__partita_sql, '{_CATALOG_PATTERN}', '\\1', 'g'))"
 )
-"""Removes the catalog from the calls in SQL that only the binder computes, so that they reach these macros."""
+"""Removes the catalog from the calls in SQL that only the binder computes, so that they reach _SHADOWING_MACRO."""
 
 
 def check_setting_reads(query: str, binder: Binder) -> None:
     """No transaction may be open. Any other error of query recurs when it is bound."""
-    try:
-        find_plan_scans(query, binder, f"{_SHADOWING_MACRO}; {_QUERY_MACRO}")
-    except PlanningError as error:
-        if match := re.search(rf"{_PREFIX}(\w*)", str(error)):
-            check_readable_setting(match[1])
+    for statement in (f"{_SHADOWING_MACRO}; {_QUERY_MACRO}", _SHADOWING_MACRO):
+        try:
+            find_plan_scans(query, binder, statement)
+            break
+        except PlanningError as error:  # DuckDB rejects a nested query() under _QUERY_MACRO as a recursion.
+            if match := re.search(rf"{_PREFIX}(\w*)", str(error)):
+                check_readable_setting(match[1])
     plan = None
     with suppress(PlanningError):
         plan = binder.serialize_plan(query)
