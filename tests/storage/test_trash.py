@@ -94,3 +94,9 @@ def test_worker_removes_only_the_ordered_files_of_a_directory_in_the_trash(stora
     for token, name in (("..", "secret"), (TOKEN, "../../secret")):
         with pytest.raises(ValueError, match="are not entries of trash"):
             remove_discarded_files(storage, token, [name], bool)
+
+
+def test_name_that_is_not_utf8_is_left_to_the_driver(storage):
+    directory = create_discarded_directory(storage, ["0.task"])
+    (directory / os.fsdecode(b"note\xff")).touch()
+    assert select_discarded_files(storage, [f"trash/{TOKEN}"]) == [f"trash/{TOKEN}/0.task"]

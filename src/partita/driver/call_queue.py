@@ -38,8 +38,12 @@ class CallQueue:
 
     def _run_calls(self) -> None:
         deadline = time.monotonic() + _TIME_SLICE_SECONDS
-        while self._calls and time.monotonic() < deadline:
-            self._calls[0]()  # Stays queued, so that a nested add_call does not schedule a second series.
-            self._calls.popleft()
-        if self._calls:
-            asyncio.get_running_loop().call_soon(self._run_calls)
+        try:
+            while self._calls and time.monotonic() < deadline:
+                try:
+                    self._calls[0]()  # Stays queued, so that a nested add_call does not schedule a second series.
+                finally:
+                    self._calls.popleft()
+        finally:  # The event loop logs an exception, which must not stop the later calls.
+            if self._calls:
+                asyncio.get_running_loop().call_soon(self._run_calls)

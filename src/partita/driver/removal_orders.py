@@ -27,7 +27,8 @@ def select_discarded_files(storage: Storage, directory_paths: Collection[str]) -
     other_paths: list[str] = []
     for path in directory_paths:
         with suppress(OSError), storage.open_directory(path, follow_symlinks=False) as directory:
-            for name in reversed(list_removal_order(directory)[0]):
+            # Another program's file can have a name that is not UTF-8, which no message can hold.
+            for name in filter(str.isascii, reversed(list_removal_order(directory)[0])):
                 if len(paths := exchange_paths if name.endswith(EXCHANGE_SUFFIX) else other_paths) < _MAX_CHANGE_COUNT:
                     paths.append(f"{path}/{name}")
         if len(exchange_paths) * _EXCHANGE_FILE_CHANGE_COUNT >= _MAX_CHANGE_COUNT:
