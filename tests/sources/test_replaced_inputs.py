@@ -10,7 +10,7 @@ import pytest
 from partita.client.request import JobRequest
 from partita.model.errors import PermanentTaskError, PlanningError
 from partita.model.settings import JobSettings
-from partita.sources import errors, output_names
+from partita.sources import errors, manifests, output_names
 from partita.sources.errors import ReplacedInputError
 from partita.sources.listing import match_glob
 from partita.storage import layout
@@ -76,6 +76,23 @@ def test_pattern_that_cannot_match_the_replaced_output_is_read(cluster):
     duckdb.execute("COPY (SELECT 7 AS id) TO 'lake/b/raw.parquet'")
     start_replacement("lake/b/flat")
     assert read_rows(cluster, "FROM 'lake/**/raw*.parquet'") == [(7,)]
+
+
+@pytest.mark.parametrize(("new_key", "expected_rows"), [(1, [(1,), (3,), (9,)]), (0, [(1,), (3,)])])
+def test_overwrite_between_the_listing_and_the_manifest_repeats_the_listing(
+    cluster, monkeypatch, new_key, expected_rows
+):
+    def read_manifest(directory):
+        if os.path.exists("new"):
+            os.rename("lake/b/hive", "backup")
+            os.rename("new", "lake/b/hive")
+        return real_read_manifest(directory)
+
+    write_output(cluster, f"SELECT 9 AS id, {new_key} AS k", "new", ", PARTITION_BY k")
+    real_read_manifest = manifests._read_manifest
+    monkeypatch.setattr(manifests, "_read_manifest", read_manifest)
+    monkeypatch.setattr(errors, "_RETRY_DELAYS_SECONDS", (0,))
+    assert sorted(read_rows(cluster, "SELECT id FROM 'lake/*/hive/k=1/*.parquet'")) == expected_rows
 
 
 def test_replaced_output_is_not_skipped_as_missing(cluster):

@@ -139,3 +139,20 @@ def test_lock_belongs_to_the_commit_of_the_intent(storage, store, staging, is_di
     )
     assert (intent.commit_id != staging.commit_id) == is_directory_lost
     assert os.listdir(job_directory / intent.directory.lock_name) == [intent.commit_id]
+
+
+@pytest.mark.parametrize("failed_name", ["_manifest", "lock-"])
+def test_failed_commit_leaves_no_lock(storage, store, staging, monkeypatch, failed_name):
+    file, _ = write_attempt(store, "e1-0", 1)
+
+    def write_file(directory, path, *arguments, **options):
+        if failed_name in path:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        real_write_file(directory, path, *arguments, **options)
+
+    real_write_file = PosixStorage.write_file
+    monkeypatch.setattr(PosixStorage, "write_file", write_file)
+    for _ in range(3):
+        with pytest.raises(StorageUnavailableError, match="No space"):
+            commit_files(store, [file], PartialOutput(staging, (), ()))
+    assert [name for name in storage.list_directory(store.job_directory) if name.startswith("lock-")] == []

@@ -16,7 +16,9 @@ from partita.model.file_names import TEXT_EXTENSIONS
 from partita.model.job import ManifestFile, OutputManifest
 from partita.model.paths import make_absolute_path
 from partita.model.plan import Bucketing, Column, KeyRange
+from partita.sources.errors import UnstableListingError
 from partita.sources.listing import ANY_FORMAT, Expansion, infer_format, match_glob
+from partita.sources.versions import read_metadata
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.trees import open_tree
@@ -44,7 +46,8 @@ def find_committed_files(
     """Returns the listed files that a manifest names, by path.
 
     Within an output's directory, the glob must list all of the manifest's files that it matches. The manifest must name
-    all of read_paths there, which default to the listed paths.
+    all of read_paths there, which default to the listed paths. Raises UnstableListingError if they differ because an
+    overwrite has committed since the listing.
     """
     if expansion.glob is None or expansion.glob.endswith(OUTPUT_MANIFEST_NAME) or not expansion.matches_files:
         return {}
@@ -68,6 +71,7 @@ def find_committed_files(
                 null_keys = tuple(column for column in manifest.columns if column.name in key_names)
                 committed_files[path] = CommittedFile(entry, manifest.bucketing, is_placeholder, null_keys)
             elif infer_format(path) == file_format if expansion.directory else match_glob(expansion.glob, path):
+                _confirm_listing(path, is_listed=False)
                 raise PlanningError(
                     f"the input file {path} is missing, but {directory}{OUTPUT_MANIFEST_NAME} lists it: "
                     "restore the file or write that output again"
@@ -76,6 +80,7 @@ def find_committed_files(
     for path in sorted(checked_paths - committed_files.keys()) if output_directories else ():
         parents = (path[: index + 1] for index in range(-1, len(path)) if index < 0 or path[index] == "/")
         for directory in output_directories.intersection(parents):
+            _confirm_listing(path, is_listed=True)
             raise PlanningError(
                 f"the input file {path} is inside a Partita output, but {directory}{OUTPUT_MANIFEST_NAME} does not "
                 "list it: move the file out of that directory"
@@ -92,6 +97,11 @@ def select_committed_paths(paths: Sequence[str]) -> set[str]:
             manifest = _read_manifest(root)
             committed_paths.update(root + file.path for file in (manifest.files if manifest else ()))
     return committed_paths.intersection(paths)
+
+
+def _confirm_listing(path: str, *, is_listed: bool) -> None:
+    if bool(read_metadata([make_absolute_path(path)], skips_missing=True)) != is_listed:
+        raise UnstableListingError(path, "disappeared" if is_listed else "appeared")
 
 
 def _read_manifest(directory: str) -> OutputManifest | None:

@@ -16,6 +16,7 @@ from partita.model.errors import CorruptRecordError, PlanningError, StorageUnava
 from partita.model.job import (
     AppliedWrite,
     CommitIntent,
+    DirectoryIntent,
     Failure,
     JobHistory,
     JobSpec,
@@ -55,6 +56,7 @@ from partita.storage.input_summary import InputSummary
 from partita.storage.interface import Storage, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.layout import SKIPPED_PREFIX, SPEC_NAME, format_link_permit_name
+from partita.storage.output_lock import discard_prepared_lock
 from partita.storage.output_manifest import find_output_write, parse_writes, read_output_head
 from partita.storage.output_path import check_committed_output, check_existing_output, check_publishable
 from partita.storage.posix import PosixStorage
@@ -161,12 +163,17 @@ def stage_output(
     if isinstance(plan.sink, TableSink):
         return stage_files()
     steps: list[Callable[[], Any]] = [stage_files]
-    if commit_id := partial_output and partial_output.directory.commit_id:
-        steps.append(partial(prepare_directory_intent, store, spec, commit_id, manifest))
-    results = store.storage.run_parallel(operator.call, steps, min_items_per_thread=1)
-    intent: CommitIntent = results[0]
+    early_intents: list[DirectoryIntent] = []
+    if commit_id := partial_output.directory.commit_id if partial_output else "":
+        steps.append(lambda: early_intents.append(prepare_directory_intent(store, spec, commit_id, manifest)))
+    try:
+        intent: CommitIntent = store.storage.run_parallel(operator.call, steps, min_items_per_thread=1)[0]
+    except (OSError, StorageUnavailableError):
+        for early_intent in early_intents:
+            discard_prepared_lock(store, early_intent.lock_name)
+        raise
     if intent.commit_id == commit_id:
-        return replace(intent, directory=results[1])
+        return replace(intent, directory=early_intents[0])
     return replace(intent, directory=prepare_directory_intent(store, spec, intent.commit_id, manifest))
 
 

@@ -13,6 +13,7 @@ from partita.model.errors import CorruptRecordError, FormatVersionError, Plannin
 from partita.model.job import JobSpec
 from partita.model.record import Record
 from partita.storage import layout
+from partita.storage.cleanup import remove_entries
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import find_manifest_header
@@ -42,12 +43,22 @@ def prepare_lock(store: JobStore, spec: JobSpec, commit_id: str) -> str:
     real_path = storage.get_real_path(f"{store.job_directory}/{name}{_PENDING_SUFFIX}")
     pending_path = os.path.relpath(real_path, storage.get_real_path(posixpath.dirname(spec.output_path)))
     owner = _LockOwner(spec.job_id, spec.user, storage.resolve_path("").rstrip("/"), pending_path)
-    with storage.open_directory(store.job_directory) as job_directory:
-        job_directory.create_empty_file(name + _PENDING_SUFFIX)
-        job_directory.create_directory(name)
-        job_directory.write_file(f"{name}/{commit_id}", encode_record(owner))
-        job_directory.run_parallel(job_directory.sync_directory, [name, ""])
+    try:
+        with storage.open_directory(store.job_directory) as job_directory:
+            job_directory.create_empty_file(name + _PENDING_SUFFIX)
+            job_directory.create_directory(name)
+            job_directory.write_file(f"{name}/{commit_id}", encode_record(owner))
+            job_directory.run_parallel(job_directory.sync_directory, [name, ""])
+    except OSError:
+        discard_prepared_lock(store, name)
+        raise
     return name
+
+
+def discard_prepared_lock(store: JobStore, name: str) -> None:
+    """For a lock that no intent names. Each retry of a failed commit would otherwise add one to the job directory."""
+    with suppress(OSError):
+        remove_entries(store.storage, store.job_directory, [name, name + _PENDING_SUFFIX])
 
 
 def remove_lock(storage: Storage, output_path: str, commit_id: str) -> None:
