@@ -29,6 +29,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A refresh kept old results after an edit that the code digest omitted](bug-code-digest-omits-edits.md)
 - [A column named row_number escaped the size limit of one task](bug-column-named-like-sort-key.md)
 - [An I/O error at `commit-directory` exited with 70](bug-commit-directory-exit-code.md)
+- [Each retry of a commit left a prepared lock](bug-commit-retries-leave-locks.md)
 - [The compaction tasks survived a recomputation of the last stage](bug-compaction-layout-after-recomputation.md)
 - [A comprehension called a function on the elements that its filter rejects](bug-comprehension-filter-ignored.md)
 - [Ten small gzip CSV files exhausted a task of 1 GB](bug-compressed-csv-memory.md)
@@ -246,6 +247,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [The check for repeated rows refused ordinary appends, and missed two retries](bug-overlapping-append-regressions.md)
 - [Retries with partly changed input or code](bug-overlapping-retries.md)
 - [An overwrite did not record a job that committed just before its rename](bug-overwrite-omits-concurrent-job.md)
+- [A concurrent overwrite was reported as a damaged output](bug-overwrite-reported-as-damage.md)
 - [An import in a function's body was refused for an assignment of its own package](bug-package-assignment-refused.md)
 - [A job could mix two builds of one package version](bug-package-builds-mixed.md)
 - [Workers lacked a change to a package or to the standard library](bug-package-change-not-sent.md)
