@@ -20,6 +20,10 @@ _STALLED_TAIL_SHARE = 0.25
 """Of a wave. If the commits have nearly stopped with no more tasks unfinished, each may have a duplicate at once."""
 _RATE_SAMPLE_SHARE = 1 / 8
 """The rate of commits is measured over as many as this share of the unfinished tasks."""
+_MIN_SATURATING_WAVE_SIZE = 128
+"""The tasks of such a wave mostly wait for each other's writes, which a duplicate in its tail no longer does."""
+_UNSATURATED_CPU_FACTOR = 2.0
+"""That duplicate takes about this multiple of a task's CPU time (journal/durable-scale.md)."""
 _BLOCKED_BUDGET_SECONDS = 60.0
 """Duplicates that are blocked too are never refunded, so the budget grows with each doubling beyond this duration."""
 _OVERDUE_FACTOR = 1.5
@@ -65,7 +69,7 @@ def is_write_overdue(task: TaskState, pool: WorkerPool, now: float, min_seconds:
     usual_seconds = max(totals.estimate_seconds(size_bytes) or 0.0, min_seconds)
     doubling_count = math.log2(max((now - _estimate_start(first, task_set, usual_seconds)) / usual_seconds, 1))
     is_tail = task.attempt_count == 1 and unfinished_count <= _STALLED_TAIL_SHARE * wave_size
-    is_stalled = is_tail and _is_stalled(task_set, unfinished_count, now)
+    is_stalled = is_tail and _is_stalled(task_set, unfinished_count, wave_size, now)
     if not is_stalled and totals.rewrite_count >= probe_count * (1 + doubling_count):
         return False
     expected_seconds = usual_seconds
@@ -88,10 +92,13 @@ def _estimate_start(running: RunningAttempt, task_set: TaskSet, usual_seconds: f
     return max(running.started_at - usual_seconds, min(task_set.statistics.started_at or math.inf, running.started_at))
 
 
-def _is_stalled(task_set: TaskSet, unfinished_count: int, now: float) -> bool:
-    """Whether, at the recent rate of commits, the unfinished tasks would need longer than the mean task."""
-    commit_times = task_set.statistics.commit_times
-    mean_seconds = task_set.statistics.metrics.wall_seconds / max(task_set.committed_count, 1)
+def _is_stalled(task_set: TaskSet, unfinished_count: int, wave_size: int, now: float) -> bool:
+    """Whether, at the recent rate of commits, the unfinished tasks would need longer than a new attempt."""
+    commit_times, metrics = task_set.statistics.commit_times, task_set.statistics.metrics
+    total_seconds = metrics.wall_seconds
+    if wave_size >= _MIN_SATURATING_WAVE_SIZE and metrics.cpu_seconds:
+        total_seconds = min(total_seconds, _UNSATURATED_CPU_FACTOR * metrics.cpu_seconds)
+    mean_seconds = total_seconds / max(task_set.committed_count, 1)
     count = min(math.ceil(unfinished_count * _RATE_SAMPLE_SHARE), len(commit_times))
     return count > 0 and now - commit_times[-count] > mean_seconds * count / unfinished_count
 
