@@ -85,7 +85,8 @@ def run_stage(scenario: str, load_ratio: float, fault_seconds: float, seed: int)
         cluster.run_to_set("stage1")
         started_at, writes, finished_ids, execute_task = cluster.now, {}, set(), executor.execute_task
         executor.execute_task = lambda task, key: replace(
-            execute_task(task, key), metrics=TaskMetrics(wall_seconds=cluster.now - writes[key].started_at)
+            execute_task(task, key),
+            metrics=TaskMetrics(cpu_seconds=COMPUTE_SECONDS, wall_seconds=cluster.now - writes[key].started_at),
         )
         while len(finished_ids) < task_count:
             seconds = cluster.now - started_at

@@ -125,20 +125,24 @@ def test_task_on_two_hung_mounts_runs_on_a_third_worker(cluster):
 
 
 def run_writes(
-    cluster: FakeCluster, get_sync_seconds: Callable[[StartAttempt, int], float], row_groups_per_file: int = 4
+    cluster: FakeCluster,
+    get_sync_seconds: Callable[[StartAttempt, int], float],
+    row_groups_per_file: int = 4,
+    task_count: int = 100,
+    cpu_seconds: float = 0,
 ) -> Counter[str]:
-    """Runs one wave of 100 tasks, which compute for 1 s and then wait in fsync. Returns the attempts of each task.
+    """Runs one wave of tasks, which compute for 1 s and then wait in fsync. Returns the attempts of each task.
 
     get_sync_seconds receives an attempt and the number of its task's earlier attempts.
     """
-    for index in range(100):
+    for index in range(task_count):
         cluster.add_worker(f"worker{index}", 1)
-    file_count = 100 // row_groups_per_file
+    file_count = task_count // row_groups_per_file
     executor = cluster.submit_job(plans.build_scan_plan(), "job", file_count, row_groups_per_file, MANY_TASKS)
     cluster.run_to_set("stage0")
     attempt_counts, times, execute_task = Counter(), {}, executor.execute_task
     executor.execute_task = lambda task, attempt_id: replace(
-        execute_task(task, attempt_id), metrics=TaskMetrics(wall_seconds=times[attempt_id][1])
+        execute_task(task, attempt_id), metrics=TaskMetrics(cpu_seconds=cpu_seconds, wall_seconds=times[attempt_id][1])
     )
     while cluster.list_running("stage0"):
         for command in cluster.list_commands(StopAttempt):
@@ -184,6 +188,19 @@ def test_stalled_tail_of_writes_is_repeated_at_once(tmp_path, has_takeover):
     cluster.advance_time = advance_with_takeover
     assert run_writes(cluster, get_sync_seconds, row_groups_per_file=1).total() == 120
     assert cluster.now - started_at <= 28
+
+
+def test_tail_of_a_large_wave_is_repeated_although_it_is_shorter_than_the_mean_task(tmp_path):
+    """160 tasks end after 30 s, the other 40 evenly over the next 20 s, and a duplicate takes 2 s."""
+    cluster, task_ids = FakeCluster(tmp_path), {}
+    started_at = cluster.now
+
+    def get_sync_seconds(start: StartAttempt, count: int) -> float:
+        index = task_ids.setdefault(get_task_id(start), len(task_ids))
+        return 1 if count else 29 + index / 10 * (index % 5 == 0)
+
+    run_writes(cluster, get_sync_seconds, row_groups_per_file=1, task_count=200, cpu_seconds=1)
+    assert cluster.now - started_at <= 40
 
 
 def test_writes_on_saturated_storage_are_rarely_repeated(tmp_path):
