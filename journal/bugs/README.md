@@ -5,6 +5,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [An access ACL exposed the secret to the owning group](bug-access-acl.md)
 - [A retried append was applied twice if its function used a pydantic model](bug-addresses-in-code-digest.md)
 - [`string_agg` above a small global window ran out of memory](bug-aggregate-above-small-window.md)
+- [An import through an alias, exec or resolve_name did not end reuse](bug-aliased-import-is-stale.md)
 - [An Arrow result of the wrong type became NULL](bug-arrow-result-becomes-null.md)
 - [map_batches committed NULL for names that differ only in case](bug-batch-schema-case-variants.md)
 - [A yes/no column was taken for country codes](bug-boolean-named-like-a-code.md)
@@ -131,6 +132,8 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [An interrupted overwrite's guard survives its retry](bug-guard-after-unknown-outcome.md)
 - [The removal of a guard directory deleted other programs' files](bug-guard-removal-deletes-foreign-file.md)
 - [A hard-link snapshot committed a refused table version](bug-hard-link-snapshot.md)
+- [The check of imports ended the reuse of ordinary functions](bug-harmless-import-ends-reuse.md)
+- [A compaction's held files left a later shuffle too few descriptors](bug-held-descriptors.md)
 - [A cached failed lookup makes a committed task run again (partly open)](bug-hidden-task-record.md)
 - [A hive key changed with its detected type](bug-hive-key-changed.md)
 - [A host name made a package a requirement of the workers](bug-host-name-names-plugin.md)
@@ -256,6 +259,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A glob over one partition skipped the manifests](bug-partition-glob-manifests.md)
 - [A table was created that no refresh could copy rows from](bug-partition-name-fails-refresh.md)
 - [A paused subprocess of the driver held jobs in their commit](bug-paused-subprocess.md)
+- [A paused worker blocked the writes of another](bug-paused-write-slots.md)
 - [The refusal after chmod -R told the next batch to use an earlier job's id](bug-permission-change-advice.md)
 - [A table variable's placeholder changed the cast of a CSV column, for any value](bug-placeholder-changes-csv-cast.md)
 - [Unfinished jobs of 0.5.0 would keep its wrong plans](bug-plans-of-last-release.md)
@@ -274,6 +278,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Some patterns of a reader omitted an output that was being replaced](bug-reader-omits-replaced-output.md)
 - [One I/O error applied an update twice](bug-realpath-ignores-errors.md)
 - [0.5.0 called the records of 0.6.0 corrupt](bug-records-called-corrupt.md)
+- [A recreated bundle made intact exchange files look corrupt](bug-recreated-bundle-blamed-files.md)
 - [A refresh trusted damaged bytes of the table](bug-refresh-copies-damaged-values.md)
 - [A refresh keeps a damaged page (open)](bug-refresh-keeps-damaged-page.md)
 - [A refresh reuses a lost table file](bug-refresh-reuses-lost-file.md)
@@ -387,6 +392,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A checkpoint was built from an unchecked copy of the log](bug-unchecked-checkpoint-copy.md)
 - [A listing that no later one confirmed lost rows](bug-unconfirmed-listing.md)
 - [PyArrow read no row of an output partitioned by `_source`](bug-underscore-partition-column.md)
+- [A file name in the trash stopped all orders of the driver](bug-unencodable-removal-order.md)
 - [A no-break space hid a name or a keyword](bug-unicode-space-hides-tokens.md)
 - [An empty partitioned output reordered the columns of a union](bug-union-column-order.md)
 - [A CSV union failed on a file with fewer columns than names](bug-union-surplus-names.md)
@@ -424,6 +430,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [SET VARIABLE listed its input after the job did](bug-variable-lists-input-again.md)
 - [A variable omitted the target of an earlier `COPY`](bug-variable-omits-earlier-copy.md)
 - [`glob()` omitted an output that was being replaced](bug-variable-omits-replaced-output.md)
+- [A range between two table variables changed the cast of a CSV column](bug-variable-range-changes-csv-cast.md)
 - [A variable was computed from an empty table](bug-variable-reads-empty-table.md)
 - [A variable over a view read an empty table](bug-variable-reads-empty-view.md)
 - [The value of a table variable decided a cast of a CSV column](bug-variable-simplifies-csv-cast.md)
