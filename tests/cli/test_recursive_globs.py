@@ -4,6 +4,7 @@ import os
 import shutil
 import stat
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -130,6 +131,7 @@ def test_glob_over_the_storage_of_a_cluster_returns_no_unpublished_row(tmp_path,
     """Reads after each change to storage, during two commits and their cleanups. Only a guard may raise."""
     storage = initialize_storage(tmp_path / "storage")
     pattern = str(tmp_path / "**" / partition.replace("1", "*") / "*.parquet")
+    lock = threading.RLock()  # A commit changes storage from several threads, and each change gets its own check.
 
     def add_check(method):
         def call_and_check(*arguments):
@@ -143,7 +145,11 @@ def test_glob_over_the_storage_of_a_cluster_returns_no_unpublished_row(tmp_path,
             with suppress(polars.exceptions.ComputeError):
                 assert polars.read_parquet(pattern).height == expected_count
 
-        return call_and_check
+        def call_exclusively(*arguments):
+            with lock:
+                call_and_check(*arguments)
+
+        return call_exclusively
 
     for name in ("link", "rename", "remove_file"):
         monkeypatch.setattr(PosixStorage, name, add_check(getattr(PosixStorage, name)))

@@ -17,7 +17,7 @@ from tests.simulation.schedule import create_world, run_schedule
         ("backlog", ("event with backlog", "dropped heartbeat", "late heartbeat", "returned assignment")),
         ("leases", ("move with attempts", "move to an earlier scheduler", "rejoined earlier scheduler")),
         ("leases backlog groups prefixes", ("move with attempts", "scheduler restart", "merge group", "prefix")),
-        ("recursion", ("iteration attempt", "recomputation")),
+        ("recursion", ("iteration attempt", "recomputation", "adopted queue")),
         ("recursion backlog groups prefixes", ("iteration attempt", "merge group", "prefix", "late heartbeat")),
     ],
 )
