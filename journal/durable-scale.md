@@ -93,3 +93,5 @@ The driver's host took a quarter of its cores, which probably explains a submiss
 ## After
 
 **Question, written before the run.** What do all changes gain at the full size, does the prefetch pay for itself there, and what does the loss of a quarter of the workers and the driver cost?
+
+**Question, written before the run.** Does the full shuffle with 8,000 buckets, which filled the storage of 100 workers, finish now?
