@@ -422,6 +422,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A filter of a hive key by a table variable changed a cast of a CSV column](bug-variable-filter-on-hive-key.md)
 - [glob() in SET VARIABLE bypassed the listing](bug-variable-glob-unchecked.md)
 - [The guard of table variables missed some casts of CSV columns, and failed valid jobs](bug-variable-guard-misjudges-casts.md)
+- [A CSV query was refused if a table variable was the only argument of an aggregate, a window function or `unnest`](bug-variable-in-call-is-refused.md)
 - [With ignore_errors, a table variable in IN or BETWEEN dropped a row that DuckDB keeps](bug-variable-in-list-drops-csv-row.md)
 - [Files that SET VARIABLE reads got no content check](bug-variable-input-unchecked.md)
 - [A variable from a table did not act as a constant](bug-variable-is-no-constant.md)

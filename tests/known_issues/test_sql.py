@@ -93,3 +93,16 @@ def test_qualified_setting_in_a_nested_query_of_a_macro_is_refused(tmp_path):
     query = "FROM run_query($$FROM query('FROM range(system.main.current_setting(''threads''))')$$)"
     with expect_known_issue(), pytest.raises(UnsupportedQueryError, match="a single process"):
         run_script(f"{macro} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+
+
+@mark_known_issue("the probe of one variable leaves the filter's variable a placeholder", raises=PermanentTaskError)
+def test_null_variable_is_accepted_beside_a_filter_that_stops_a_cast(tmp_path):
+    (path := tmp_path / "input.csv").write_text("id,price\n1,2.50\n")
+    setup = """CREATE TABLE limits AS SELECT 5 AS high, NULL::INT AS label;
+        SET VARIABLE high = (SELECT high FROM limits); SET VARIABLE label = (SELECT label FROM limits);"""
+    rows = f"(SELECT id, price::INT AS x FROM '{path}')"
+    query = f"SELECT x, getvariable('label') AS label FROM {rows} WHERE id < getvariable('high')"
+    with duckdb.connect() as connection:
+        expected_rows = connection.execute(setup + query).fetchall()
+    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows

@@ -145,3 +145,11 @@ def test_range_between_date_variables_stops_a_cast():
     variables = "SET VARIABLE first = (SELECT low FROM days); SET VARIABLE second = (SELECT low + 7 FROM days);"
     table = "CREATE TABLE days AS SELECT DATE '2024-01-01' AS low;"
     assert_matches_duckdb(f"{table} {variables} COPY ({query}) TO 'output' (FORMAT parquet)")
+
+
+@pytest.mark.parametrize("call", [f"max({FIRST})", f"max({FIRST}) OVER ()", f"unnest([{FIRST}, 7])"])
+def test_guarded_variable_may_be_the_only_argument_of_a_call(call):
+    query = f"SELECT id, quantity > {FIRST} AS x, {call} AS y FROM {LENIENT_PRICES} GROUP BY id, x"
+    assert_matches_duckdb(format_script(query, 2))
+    with pytest.raises(PermanentTaskError, match="DuckDB casts or checks other columns"):
+        run_script(format_script(query, "NULL").replace("'output'", "'other_output'"))

@@ -175,6 +175,8 @@ def _list_operands(node: Any, simplified_values: tuple[int, ...] = ()) -> Iterat
         case list():
             for child in node:
                 yield from _list_operands(child, simplified_values)
+        case {"expression_class": "BOUND_AGGREGATE" | "BOUND_WINDOW" | "BOUND_UNNEST"}:  # Never folded to a constant.
+            yield from _list_operands(list(node.values()))
         case {"expression_class": _} if is_constant_variable(node) and not calls_volatile_function(node):
             indexes = tuple(dict.fromkeys(map(int, _VARIABLE_NAME.findall(str(node)))))
             yield _Operand(node, indexes, (None, *simplified_values), _is_variable(node, bool(simplified_values)))
