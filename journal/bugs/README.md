@@ -165,6 +165,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A new job waited for the whole trash](bug-job-waits-for-trash.md)
 - [An invalid join key failed a job although the other side was empty](bug-join-key-with-empty-side.md)
 - [A cluster's planner crashed on a join, a text filter and a deduplication](bug-join-reduction-below-broadcast.md)
+- [An import of a joined or relative name did not end reuse](bug-joined-import-is-stale.md)
 - [`--json` printed invalid JSON](bug-json-escapes.md)
 - [JSON timestamps of mixed formats differ from DuckDB](bug-json-timestamp-formats.md)
 - [`records = false` failed on a key named `json`](bug-json-whole-value-key.md)

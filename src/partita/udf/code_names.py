@@ -78,7 +78,7 @@ def collect_code_names(code: CodeType, package: str | None = None, *, is_recursi
 
 
 def list_computed_imports(code: CodeType, variables: Mapping[str, object]) -> Iterator[str]:
-    """Yields the name that each use of import_module or __import__ imports, in which `*` is an unknown rest."""
+    """Yields the names that each use of import_module or __import__ imports, in which `*` is an unknown rest."""
     for instructions in map(_list_instructions, walk_code(code)):
         instructions = [item for item in instructions if item.opname not in ("PUSH_NULL", "PRECALL", "KW_NAMES")]
         for index, item in enumerate(instructions):
@@ -87,10 +87,10 @@ def list_computed_imports(code: CodeType, variables: Mapping[str, object]) -> It
             if item.opname == "IMPORT_FROM" and instructions[index + 1].argval != item.argval:
                 yield "*"
             elif re.match("LOAD_(?!CONST)", item.opname):
-                yield _read_imported_name(instructions[index:], variables)
+                yield from _read_imported_names(instructions[index:], variables)
 
 
-def _read_imported_name(instructions: list[dis.Instruction], variables: Mapping[str, object]) -> str:
+def _read_imported_names(instructions: list[dis.Instruction], variables: Mapping[str, object]) -> list[str]:
     """instructions begin with the one that loads the import function."""
 
     def read_text(item: dis.Instruction) -> str:
@@ -101,12 +101,18 @@ def _read_imported_name(instructions: list[dis.Instruction], variables: Mapping[
     calls = (index for index, item in enumerate(instructions) if item.opname in ("CALL", "CALL_KW"))
     end = next((index for index in calls if _get_start(instructions[index]) <= _get_start(instructions[0])), 0)
     if not (arguments := instructions[1 : end and end - (instructions[end].opname == "CALL_KW")]):
-        return "*"
+        return ["*"]
     text = read_text(arguments[0])
     if not text or not all(_CONSTANT_ARGUMENT_PATTERN.fullmatch(item.opname) for item in arguments[1:]):
         text = re.split("[{%]", text)[0] + "*"  # It may be a format.
-    is_relative = text.startswith(".") and instructions[end].arg == 2
-    return f"{package}.{text.lstrip('.')}" if is_relative and (package := read_text(arguments[-1])) else text
+    if text.startswith("."):  # Without a package argument, the dot is a separator, as in ".".join(parts).
+        package, name = read_text(arguments[-1]) if instructions[end].arg == 2 else "", text.lstrip(".")
+        return [f"{package.rsplit('.', len(text) - len(name) - 1)[0]}.{name}" if package else "*"]
+    if instructions[0].argval != "__import__" or text.endswith("*"):
+        return [text]
+    constants = (item.argval if type(item.argval) is tuple else [item.argval] for item in arguments[1:])
+    members = (member for items in constants for member in items if type(member) is str and member.isidentifier())
+    return [text, *(f"{text}.{member}" for member in members)]
 
 
 def _get_start(item: dis.Instruction) -> tuple[int, int]:

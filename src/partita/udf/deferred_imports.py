@@ -58,10 +58,9 @@ def find_deferred_imports(dependencies: Dependencies) -> DeferredImports:
         if _uses_other_importer(code, variables):
             result.computing_names.add(scope_name)
         for text in list_computed_imports(code, variables):
-            is_relative = text.startswith(".") and variables.get("__package__")
             if _IMPORT_PATTERN.fullmatch(text):
                 imported_names.add(text)
-            elif not is_relative and text.removesuffix("*") not in dependencies.modules:
+            elif text.removesuffix("*") not in dependencies.modules:
                 result.computing_names.add(scope_name)
     result.external_names = {name for name in imported_names if name.partition(".")[0] not in dependencies.modules}
     return result
