@@ -95,3 +95,90 @@ The driver's host took a quarter of its cores, which probably explains a submiss
 **Question, written before the run.** What do all changes gain at the full size, does the prefetch pay for itself there, and what does the loss of a quarter of the workers and the driver cost?
 
 **Question, written before the run.** Does the full shuffle with 8,000 buckets, which filled the storage of 100 workers, finish now?
+
+**Answer.** The job took 85 to 100 s instead of 100 to 161 s. **That is 4.1 to 4.9 times the limit, so the goal of 2 is missed.** The gain lies before the last stage, which
+now starts after 33 to 37 s instead of 59 to 104 s. All outputs were exact.
+
+The cluster was a new one, with seed 68113, and the master had the `CS_HEAVY_LOAD_*` settings in every run. The runs are in their order, and 60cb3c34 ran before its rebase onto unrelated fixes. A plain copy took 47.6 s
+(its median machine 32.0 s; new code was being copied to the machines meanwhile), which gives a limit of 20.6 s.
+
+| Run | Seconds | Over the limit | Last stage starts | It takes | Idle slots, % | Changes, without chunk deletions |
+|---|---|---|---|---|---|---|
+| 1e0abd6e | 99.0 | 4.8 | 36.5 | 60.3 | 60 | 29,600 |
+| The same without the prefetch | 100.2 | 4.9 | 33.8 | 64.4 | 60 | 31,200 |
+| d6eccb12 | 127.2 | 6.2 | 58.5 | 66.5 | 71 | 65,900 |
+| 60cb3c34, which [repeats the tail sooner](#the-tail) | **85.2** | 4.1 | 32.8 | 49.2 | 55 | 27,500 |
+| d6eccb12 | 99.6 | 4.8 | 59.8 | 37.8 | 70 | 61,900 |
+| 60cb3c34, with a quarter of the workers and the driver paused at 50 s | 112.3 | 5.4 | 57.8 | 52.6 | 65 | 32,600 |
+| d6eccb12 | 160.6 | 7.8 | 104.0 | 53.8 | 73 | 58,200 |
+
+The three new runs differ in code or settings, and the old commit's own runs differ by 61 s, so only the gain before the last stage exceeds the noise.
+The prefetch gained nothing here. It stays, because one pair of runs cannot show a difference of a few seconds.
+
+**The fault missed the peak.** That run's scan started at 29 s instead of 11 s, before any fault, so the pause came as the positions were merged.
+The whole last stage then ran on 300 machines, and the job took 64 s from the selection's end, against 55 s. The ratio of the whole jobs, 1.32, is therefore not the fault's cost.
+
+The run of 85.2 s:
+
+| Phase | Tasks | Machines | Start | 50% | 90% | Last |
+|---|---|---|---|---|---|---|
+| Submission (listing 3.0) | | 1 | 0.0 | | | 4.6 |
+| Snapshot of the pages | 169 | 169 | 4.6 | 10.2 | 10.5 | 10.8 |
+| stage1: the blocklist's keys | 29 | 29 | 11.2 | 17.3 | 19.8 | 20.6 |
+| stage0: the pages' keys | 169 | 169 | 11.2 | 16.0 | 18.6 | 20.5 |
+| stage2: selects the rows | 86 | 86 | 20.7 | 26.5 | 26.9 | 30.2 |
+| The pages' retained run | 50 | 50 | 20.7 | 38.6 | 41.3 | 42.3 |
+| Merge of the positions | 71 | 71 | 30.3 | 31.8 | 32.3 | 32.8 |
+| stage3: fetches and writes | 800 | 399 | 32.8 | 62.3 | 72.7 | 82.0 |
+| Commit | | 1 | 82.0 | | | 85.1 |
+
+Up to the 90% point, 8% of the slots computed or were runnable, 5% read, 21% waited in fsync, 8% for metadata or checksums, 3% ran lost attempts, and 55% idled.
+An open took 81 ms at the median and 1.4 s at p99, and an fsync 8.7 s and 27 s. The last tenth of the machines ended stage3 14 s late, and 39 of their 40 tasks had been repeated.
+
+### The tail
+
+In the first run, a fifth of the last stage's tasks waited in fsync for 28 s while the storage wrote a tenth of its rate. Their duplicates took 5 to 9 s, but nearly all started
+8 s or more into that tail: the scheduler expected a duplicate to take as long as the mean task, which had shared the storage with 799 others.
+In a wave of 128 tasks or more it now expects twice a task's CPU time.
+
+| `benchmarks.write_tails` (a model), with the load settings | Equal servers | Two slow | One very slow | 15 slower | All unequal |
+|---|---|---|---|---|---|
+| Before | 20 s | 31 s | 30 s | 45 s, +2% bytes | 60 s, +16% |
+| After | 20 s | 29 s | 28 s | 44 s, +16% | 57 s, +22% |
+
+In the one real run, 33 of 47 duplicates won, against 18 of 57. But fewer tasks were slow in it, and the old commit had the shortest last stage of all, so **the gain is not shown**.
+
+### The full shuffle
+
+On 100 workers, `--buckets 8000 --late-materialization off` now commits exact rows after 153.7 s (430abb9f, one run), with 174 last tasks, no merge level and 53,300 changes.
+It is still slow for a reason that I did not find. Although all 425 files were appended to bundles, the master logged 39,000 first opens, so most readers opened the files. The search for a file's offset
+has a timeout of 3 s, which saturated storage may exceed. And the job was reported as `stalled` several times while those opens waited.
+
+## What stands in the way
+
+Of the 64.6 s between the best run and the limit:
+
+| Seconds | Where | Measurement | What would remove it |
+|---|---|---|---|
+| 4.6 | Submission | One client lists 800 directories in 3 s. | [More mounts](submission-round-trips.md#what-stands-in-the-way) |
+| 6.6 | Snapshots | 4,000 first opens at the master's rate, with a median task of 5.5 s | Larger input files. Each must be opened once. |
+| 21.6 | Three serial key stages | Their median tasks take 4.3, 5.7 and 1.4 s, and the rest are tails. Four fifths of the slots idle. | Fewer barriers. No row can be written before all keys are compared. |
+| 8 | The last stage's start | Writes reach 4 GB/s only after 8 s, while the master applies the opens and creates of 800 tasks. They then hold 4.2 to 5.2 GB/s. | Fetching where the scan ran, which needs a scan on every machine |
+| 20 | Its tail | The hosts took 0.2 to 2.5 of a chunkserver's 4 cores. The last server to finish lost the most, and wrote 3.2 GB against a median of 4.7. The copy's tail was 16 s. | Control over the placement of chunks, which a MooseFS client lacks |
+| 3.2 | Commit | It reads 64 footers, and makes three serial writes. | Decisions as symbolic links, which changes a format |
+
+A plain copy itself needs 2.0 to 2.3 times the limit on these machines, so no job could meet the goal here without beating the copy. The job takes 1.8 to 2.1 times the copy, against a goal of 1.1.
+The first 33 s should grow little with the input for each machine, except for the opens. That was not measured.
+
+| Other goals | Goal | Result |
+|---|---|---|
+| Idle slots up to the 90% point | 30% | 55%. The key stages write only 6.7 GB in 22 s, and a wider scan did not remove their tails. |
+| Loss of a quarter of the workers and the driver at the peak | 1.3 times | Not shown at this size, as explained above. One machine with 12 workers gave 1.09 and 1.12. |
+| Changes of a task | 8 | [8 with one small file](metadata-changes.md), and 13 for an output file of three chunks. The whole job made 19 for each task, against 52, with the opens of its inputs. |
+| Space of large intermediate files | Free within two minutes | 61 and 147 s on [one idle machine](cleanup.md#space-of-removed-files). Not measured beside jobs on a cluster. |
+| Mounts that time out | Never | No run lasted the 11 minutes after which mounts release their files, so this is not shown. [Bursts remain possible](bugs/bug-release-bursts.md). |
+| Synthetic busy slots, for 100 jobs and for 64,000 slots | 80% | [64% and 62%](idle-slots.md#what-stands-in-the-way) |
+| Synthetic commit of 200 TB | 5 s | [11 s on a loaded machine](submission-round-trips.md#what-stands-in-the-way) |
+
+**Wrong guesses.** I expected the job's time to follow its changes. They fell by more than half, and the model of [the layouts](first-opens.md#results) predicted 41 to 44 s,
+but it has neither slow chunkservers nor stolen cores, and those now make the tails of every stage.
