@@ -154,6 +154,16 @@ On 100 workers, `--buckets 8000 --late-materialization off` now commits exact ro
 It is still slow for a reason that I did not find. Although all 425 files were appended to bundles, the master logged 39,000 first opens, so most readers opened the files. The search for a file's offset
 has a timeout of 3 s, which saturated storage may exceed. And the job was reported as `stalled` several times while those opens waited.
 
+### One machine
+
+Nothing was lost on one machine with a local disk. The commits alternated on 8 cores of an idle machine, with 4.9 GB and checked outputs (`benchmarks.crawl` and `refresh_versions`).
+
+| Seconds | d6eccb12 | 2edb16a8 |
+|---|---|---|
+| The main job | 8.94, 8.47, 8.33 | 8.58, 8.16, 7.70 |
+| A table's first night | 9.68, 8.75, 8.61 | 9.34, 8.74, 8.57 |
+| Its refresh | 1.83, 1.67, 1.73 | 1.99, 1.69, 1.58 |
+
 ## What stands in the way
 
 Of the 64.6 s between the best run and the limit:
