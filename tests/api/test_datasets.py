@@ -209,3 +209,12 @@ def test_absolute_path_is_read_in_another_working_directory(session, batch_direc
     monkeypatch.chdir(batch_directories[1])
     session.sql("FROM {0} UNION ALL FROM 'batch.parquet'", dataset).write_parquet("output")
     assert sorted(pq.read_table("output")[0].to_pylist()) == ["first", "second"]
+
+
+def test_explain_plans_for_the_cluster_of_the_session(session, pages):
+    def double_id(value: int) -> int:
+        return 2 * value
+
+    session.create_function("double_id", double_id, version="1", cache=True)
+    plan = pages.select("double_id(id)").explain()
+    assert "cache" in plan and "without its cache" not in plan

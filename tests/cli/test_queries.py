@@ -176,3 +176,19 @@ def test_describe_prints_the_names_and_types_of_the_columns(target):
         {"column_name": "id", "column_type": "HUGEINT"},
         {"column_name": "the words", "column_type": "VARCHAR[]"},
     ]
+
+
+def test_non_finite_numbers_in_json_values_may_have_any_spelling(workspace):
+    query = """SELECT '[nan, -NAN, inf, -INF, infinity, ",nan"]'::JSON AS numbers, 'nan'::JSON AS number"""
+    expected = {"numbers": ["NaN", "NaN", "Infinity", "-Infinity", "Infinity", ",nan"], "number": "NaN"}
+    assert json.loads(run_query(workspace, query, "--json").stdout) == [expected]
+    cells = run_query(workspace, query).stdout.splitlines()[3].split()
+    assert cells == ['[NaN,NaN,Infinity,-Infinity,Infinity,",nan"]', "NaN"]
+
+
+def test_summarize_prints_a_row_for_each_column(workspace):
+    rows = json.loads(run_query(workspace, f"SUMMARIZE SELECT id, -id AS negated FROM {PAGES}", "--json").stdout)
+    assert [(row["column_name"], row["min"], row["count"]) for row in rows] == [
+        ("id", "0", 3000),
+        ("negated", "-2999", 3000),
+    ]

@@ -3,6 +3,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from partita.model.settings import JobSettings
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
 
@@ -30,3 +31,14 @@ def test_filter_that_duckdb_runs_as_a_join_keeps_the_source_order(tmp_path, limi
         )
         pq.write_table(rows.to_arrow_table(), tmp_path / f"pages-{index}.parquet", row_group_size=5000)
     check_query(f"FROM '{tmp_path}/pages-*.parquet' WHERE language IN ('l0', 'l1', 'l2', 'l3', 'l4') {limit}", tmp_path)
+
+
+def test_task_may_get_only_an_empty_row_group_of_a_union_by_name(tmp_path):
+    for index, row_counts in enumerate([(0, 50, 0), (0,), (0, 50, 0)]):
+        with pq.ParquetWriter(tmp_path / f"{index}.parquet", pa.schema({"id": pa.int64()})) as writer:
+            for row_count in row_counts:
+                writer.write_table(pa.table({"id": pa.arange(100 * index, 100 * index + row_count)}))
+    rows = f"read_parquet('{tmp_path}/*.parquet', union_by_name = true)"
+    script = f"COPY (SELECT id + 1 AS id FROM {rows}) TO '{tmp_path}/output' (FORMAT parquet)"
+    run_script(script, JobSettings(task_size_bytes=1))
+    assert assert_matches_duckdb(script, tmp_path / "output") == 100

@@ -166,3 +166,10 @@ def test_gzip_header_may_exceed_an_input_of_the_inflater(extra_bytes, name_bytes
     Path("0.gz").write_bytes(member + header[:-1])
     with pytest.raises(ValueError, match="damaged or incomplete"):
         list(decompress_chunks("0.gz", "gzip"))
+
+
+def test_zstd_window_that_duckdb_cannot_read_is_named():
+    parameters = zstandard.ZstdCompressionParameters(window_log=28)
+    compressor = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
+    Path("0.jsonl.zst").write_bytes(compressor.compress(b'{"id": 1}\n') + compressor.flush())
+    check_bad_file("FROM '0.jsonl.zst'", "zstd window exceeds 128 MiB")

@@ -230,7 +230,8 @@ class Dataset:
     def explain(self) -> str:
         """Returns the stages and exchanges of write_parquet, as `partita explain` prints them."""
         request = self.context.build_request({"output": self}, {}, bucket_output_by=self.bucket_columns)
-        return format_plan(plan_job(parse_request(request), request.settings).plan)
+        is_shared = self.context.launcher.storage is not None
+        return format_plan(plan_job(parse_request(request), request.settings, has_state_directory=is_shared).plan)
 
     @property
     def bucket_columns(self) -> tuple[str, ...]:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
@@ -19,6 +20,8 @@ from partita.storage.posix import PosixStorage
 DEFAULT_MAX_ROWS = 40
 DEFAULT_MAX_WIDTH = 60
 _ESCAPES = {code: repr(chr(code))[1:-1] for code in (*range(0x20), *range(0x7F, 0xA0))}
+_NON_FINITE = re.compile(r"[:,\[](?ai:-?nan|-?inf)")
+_STRING_OR_NON_FINITE = re.compile(r'"(?:[^"\\]+|\\.)*+"|(?ai:(-?nan)|(-?)inf(?:inity)?)')
 
 
 class QueryResult(NamedTuple):
@@ -37,11 +40,11 @@ class QueryResult(NamedTuple):
         return QueryResult(columns, [], len(lines), self.status, lines)
 
     def read_lines(self) -> Iterator[str]:
-        """Yields each row of an uncompressed JSON output."""
+        """Yields each row of an uncompressed JSON output. Non-finite numbers are NaN, Infinity and -Infinity."""
         yield from self.lines
         for path in self.paths:
             with open(path, encoding="utf-8", newline="\n") as file:
-                yield from (line.removesuffix("\n") for line in file)
+                yield from (_normalize_non_finite(line.removesuffix("\n")) for line in file)
 
 
 @contextmanager
@@ -84,6 +87,15 @@ def format_result(result: QueryResult, max_rows: int, max_width: int) -> str:
     if result.row_count > max_rows:
         return "\n".join([*lines, f"(the first {max_rows:,} of more rows)"])
     return "\n".join([*lines, f"({result.row_count:,} row{'s' * (result.row_count != 1)})"])
+
+
+def _normalize_non_finite(line: str) -> str:
+    """A value of the type JSON keeps its own spelling, such as nan or -INF."""
+
+    def format_match(match: re.Match[str]) -> str:
+        return "NaN" if match[1] else match[0] if match[2] is None else f"{match[2]}Infinity"
+
+    return _STRING_OR_NON_FINITE.sub(format_match, line) if _NON_FINITE.search(line) else line
 
 
 def _split_values(line: str) -> Iterator[str]:

@@ -7,7 +7,10 @@ from partita.duckdb_adapter.tokens import Token, get_text, split_tokens, tokeniz
 from partita.ir.quoting import quote_string
 from partita.model.errors import PlanningError, UnsupportedQueryError, UsageError
 
-_FINAL_QUERY_WORDS = ("SELECT", "FROM", "WITH", "VALUES", "TABLE", "PIVOT", "UNPIVOT", "(")
+_FINAL_QUERY_WORDS = (
+    *("SELECT", "FROM", "WITH", "VALUES", "TABLE", "SUMMARIZE", "("),
+    *("PIVOT", "PIVOT_WIDER", "UNPIVOT", "PIVOT_LONGER"),
+)
 _DESCRIBE_WORDS = ("DESCRIBE", "DESC")
 
 
@@ -40,6 +43,8 @@ def format_query_script(text: str, output_path: str, row_limit: int | None) -> s
             "only rows are printed",
             "end with a SELECT or DESCRIBE a query",
         )
+    if first_token.word == "SUMMARIZE":  # COPY accepts it only as a subquery.
+        query = f"FROM ({query})"
     if row_limit is not None:
         query = f"FROM ({query}) LIMIT {row_limit:d}"
     return f"{text[: statements[-1][0].start]}COPY ({query}) TO {quote_string(output_path)} (FORMAT json)"

@@ -55,6 +55,11 @@ def decompress_chunks(
         except OSError as error:
             if error.errno:
                 raise
+            if "Frame requires too much memory" in str(error):
+                raise ValueError(
+                    "its zstd window exceeds 128 MiB, which DuckDB cannot read. "
+                    "Decompress it with zstd -d --long=31, and compress it again without --long."
+                ) from error
             raise ValueError(f"its {codec} stream is damaged or incomplete ({error}). Restore the file.") from error
 
 

@@ -328,7 +328,8 @@ class SourceRelation:
         else:
             actual = checksum_query(cursor, f"({build_scan_sql(self._source, [ROW_NUMBER], splits)})", ROW_NUMBER)
         check_equal(f"scanning {self._source.description} gave", actual, expected)
-        files = {item.file for item in self._row_groups if key_range.start <= item.routing_key < key_range.end}
+        row_groups = (item for item in self._row_groups if key_range.start <= item.routing_key < key_range.end)
+        files = {item.file for item in row_groups if item.row_count}
         check_equal(
             "the scanned but unread files are", [file.split.file.path for file in files if not file.is_read], []
         )
