@@ -47,7 +47,7 @@ The entry in the task's record is a hint, and no digest or retained run contains
 
 ## Costs and limits
 
-- **A quota counts 64 MiB for each appended file.** Three files of 1 KB counted as 134 MB. The driver therefore enables bundles only if it sees no quota on bytes at its start.
+- **A quota counts 64 MiB for each appended file.** Three files of 1 KB counted as 134 MB. Bundles are therefore [created and kept only without a quota on bytes](bugs/bug-quota-counts-bundles.md).
 - The bundle keeps the chunks of losing attempts, and is deleted together with its stage's files.
 - The master presumably announces each new length to the mounts that have the bundle open, so stages of over 2,048 tasks have none. That limit was not measured.
 - Below 16 tasks, and without durability, the opens were judged cheaper than the producer's 20 or so round trips. Merge tasks and groups append nothing.

@@ -13,7 +13,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from partita.scheduler import config, resizing
-from partita.storage import moosefs
+from partita.storage import moosefs, quotas
 
 DELAY_MESSAGE = "event loop delayed"
 _TICK_SECONDS = 0.01
@@ -43,7 +43,7 @@ def _configure_scheduler(time_scale: float, lookup_seconds: float, changes_per_s
     )
     if changes_per_second:
         moosefs.measure_change_seconds = lambda _: 1 / changes_per_second
-        moosefs.can_append_chunks = lambda _: True
+        quotas.has_byte_quota = lambda _: False
     resizing._MIN_OBSERVATION_SECONDS /= time_scale
 
 

@@ -29,3 +29,19 @@ def test_job_keeps_its_work_after_losing_a_bundle_and_retains_no_entry(cluster: 
     assert_saved_work_is_kept(cluster)
     manifests = [path.read_bytes() for path in cluster.storage_directory.glob("state/run*/manifest")]
     assert manifests and not any(BUNDLE_SUFFIX.encode() in content for content in manifests)
+
+
+@pytest.mark.parametrize("should_restart_driver", [False, True])
+def test_job_commits_under_a_quota_that_only_its_bundle_exceeds(cluster: MooseFsCluster, should_restart_driver) -> None:
+    cluster.start_job("--late-materialization=on", "--stall-timeout=60")
+    cluster.signal_workers(signal.SIGCONT)
+    paths = wait_until(lambda: list(cluster.job_directory.glob(f"*{BUNDLE_SUFFIX}")), "a bundle exists")
+    wait_until(lambda: paths[0].stat().st_size > 3 << 26, "the bundle has four files")
+    cluster.signal_workers(signal.SIGSTOP)
+    if should_restart_driver:
+        cluster.nodes["driver"].kill()
+    cluster.service.run_tool("mfssetquota", "-L", "150M", str(cluster.storage_directory))
+    if should_restart_driver:
+        cluster.start_node("driver").wait_for_log("became the active driver")
+    cluster.signal_workers(signal.SIGCONT)
+    assert cluster.assert_job_commits()["recomputed_task_count"] == 0

@@ -13,13 +13,15 @@ from msgspec.structs import replace
 from partita.execution.context import TaskContext
 from partita.execution.exchange.bundle import append_to_bundle
 from partita.execution.exchange.copying import copy_blocks
+from partita.execution.exchange.format import get_index_size
 from partita.execution.exchange.reader import ExchangeReader, TailCache
 from partita.execution.moosefs_checksums import CHUNK_BYTES
+from partita.model import thresholds
 from partita.model.errors import IntermediateFileError
 from partita.model.plan import ALL_KEYS, KeyRange
 from partita.model.task import CopyTask
-from partita.storage.moosefs import APPEND_PROGRAM, can_append_chunks
-from partita.storage.posix import PosixStorage
+from partita.storage.moosefs import APPEND_PROGRAM
+from partita.storage.quotas import has_byte_quota
 from tests.execution.test_exchange_files import SCHEMA, generate_rows, read_rows, write_rows
 from tests.moosefs.cluster import MOUNT_TIMEOUT_SECONDS
 from tests.moosefs.test_metadata_changes import count_changes
@@ -90,6 +92,14 @@ def test_file_of_two_chunks_lies_between_others(directories):
     assert [read_rows(files, key_range, create_context(directories[2])) for key_range in KEY_RANGES] == expected
 
 
+def test_file_whose_index_exceeds_the_first_read_gets_an_entry(directories, monkeypatch):
+    monkeypatch.setattr(thresholds, "MAX_EXCHANGE_BLOCK_BYTES", thresholds.MIN_EXCHANGE_BLOCK_BYTES)
+    files = write_files(directories, [50, 150_000])
+    content = memoryview((directories[0] / files[1].path).read_bytes())
+    assert get_index_size(content, len(content)) > thresholds.EXCHANGE_TAIL_BYTES
+    assert {file.bundle_entry and file.bundle_entry.offset for file in files} == {0, CHUNK_BYTES}
+
+
 @pytest.mark.parametrize("fault", ["remove", "truncate", "replace"])
 def test_files_are_read_if_their_bundle_is_gone(directories, fault):
     files = write_files(directories, [50, 9000, 9000, 9000])
@@ -151,7 +161,9 @@ def test_file_has_no_entry_unless_the_append_works(directories, tmp_path, monkey
 
 def test_quota_on_the_bytes_of_a_parent_disables_bundles(moosefs, directories, tmp_path):
     (directory := directories[0] / "storage").mkdir()
-    assert can_append_chunks(PosixStorage(directory))
-    assert not can_append_chunks(PosixStorage(tmp_path))
+    assert has_byte_quota(directory) is False
+    assert has_byte_quota(tmp_path) is None
     moosefs[0].run_tool("mfssetquota", "-S", "1G", str(directories[0]))
-    assert not can_append_chunks(PosixStorage(directory))
+    assert has_byte_quota(directory)
+    assert [file.bundle_entry for file in write_files(directories, [50, 50])] == [None, None]
+    assert not (directories[0] / BUNDLE_PATH).exists()

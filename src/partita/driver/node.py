@@ -7,6 +7,7 @@ import os
 import socket
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay the first job.
 from msgspec.structs import replace
@@ -25,16 +26,18 @@ from partita.control.process import (
 from partita.driver.active_driver import ActiveDriver
 from partita.driver.coordinator import Coordinator
 from partita.driver.election import Election
+from partita.driver.quota_monitor import monitor_quota
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.server import ControlServer
 from partita.files.posix.file_systems import is_network_mounted, is_on_network_mount
 from partita.model.errors import StorageUnavailableError
 from partita.scheduler.config import apply_change_seconds, build_config
 from partita.storage.cluster import find_latest_epoch_number
-from partita.storage.moosefs import can_append_chunks, check_durability, measure_change_seconds
+from partita.storage.moosefs import check_durability, measure_change_seconds
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import record_mount_point
 from partita.storage.posix import PosixStorage
+from partita.storage.quotas import has_byte_quota
 from partita.storage.reserve import NO_SPACE_ERRNOS
 
 _READ_BUFFER_BYTES = 128 << 10
@@ -81,7 +84,9 @@ class DriverNode:
         self._listener.listen(socket.SOMAXCONN)
         with contextlib.closing(server):
             async with self._web_server:
-                await run_until_first_exits(self._serve_epochs(), self._wait_until_stopped(stop_requested))
+                await run_until_first_exits(
+                    self._serve_epochs(), monitor_quota(self._storage), self._wait_until_stopped(stop_requested)
+                )
         _logger.info("driver stopped")
 
     async def _wait_until_stopped(self, stop_requested: asyncio.Event) -> None:
@@ -101,7 +106,7 @@ class DriverNode:
         config = build_config(lookup_seconds, await retry_storage_call(is_on_network_mount, self._storage.directory))
         change_seconds = await retry_storage_call(measure_change_seconds, self._storage)
         config = apply_change_seconds(replace(config, max_state_bytes=self._max_state_bytes), change_seconds)
-        if change_seconds is not None and await run_in_thread(can_append_chunks, self._storage):
+        if change_seconds is not None and await run_in_thread(has_byte_quota, Path(self._storage.directory)) is False:
             config = replace(config, min_bundled_task_count=_MIN_BUNDLED_TASK_COUNT)
         if config.changes_per_second:
             _logger.info(

@@ -99,7 +99,7 @@ MIN_VIEW_BUFFER_BYTES = 512 << 10
 """Text in smaller buffers is copied before a sort, because each gather lists all buffers."""
 MAX_EXTENT_BYTES = 4 << 20
 EXCHANGE_TAIL_BYTES = 32 << 10
-"""The first read of a file, which holds the index of a file of up to 600 MB."""
+"""The first read of a file, which holds the index of 585 blocks."""
 SMALL_EXCHANGE_FILE_BYTES = 128 << 10
 MIN_DIRECT_READ_BYTES = 256 << 10
 MIN_COMPRESSED_ROW_BYTES = 512

@@ -2,10 +2,8 @@
 
 import logging
 import os
-import re
 import socket
 import struct
-import subprocess
 import time
 import timeit
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +18,6 @@ from partita.storage.interface import Storage, translate_storage_errors
 ACCEPTANCE_NAME = ".accept-data-loss"
 """A file of this name in the storage directory, or in a directory above it, disables the check."""
 APPEND_PROGRAM = "mfsappendchunks"
-_UNLIMITED_QUOTA = re.compile(rb"^ (?:length|size|realsize) *\| *\d+ \| *- \| *- \|$", re.MULTILINE)
 _GET_CONFIG, _LIST_CHUNKSERVERS = 80, 500
 """Requests that need no session. The type of an answer is that of its request plus 1."""
 _HEADER = struct.Struct(">II")
@@ -81,19 +78,6 @@ def measure_change_seconds(storage: Storage) -> float | None:
     finally:
         os.close(descriptor)
     return max(sorted(change_seconds)[len(change_seconds) // 4] - min(query_seconds), 0)
-
-
-def can_append_chunks(storage: Storage) -> bool:
-    """Whether MooseFS's tools show that no quota limits the bytes of storage. A quota counts whole appended chunks."""
-    with suppress(OSError, subprocess.SubprocessError):
-        directory = Path(storage.get_real_path(""))
-        mount = find_mount(directory, read_mount_table())
-        if mount is None or not mount.has_moosefs_name or "/" in mount.source.rstrip("/"):
-            return False  # A mount of a subdirectory cannot see the quotas above it.
-        paths = [path for path in (directory, *directory.parents) if path.stat().st_dev == directory.stat().st_dev]
-        result = subprocess.run(["mfsgetquota", *paths], capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)
-        return len(_UNLIMITED_QUOTA.findall(result.stdout)) == 3 * len(paths)
-    return False
 
 
 def _find_checked_mount(directory: Path) -> Mount | None:

@@ -16,12 +16,13 @@ from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
 from partita.execution.direct_io import read_pages
-from partita.execution.exchange.format import CorruptDataError, decode_index, get_index_size
+from partita.execution.exchange.format import CorruptDataError, read_index
 from partita.execution.moosefs_checksums import CHUNK_BYTES
 from partita.files.posix.direct_io import bypass_page_cache
 from partita.model import thresholds
 from partita.model.task import BundleEntry, ExchangeFile
 from partita.storage.moosefs import APPEND_PROGRAM
+from partita.storage.quotas import has_byte_quota
 
 _TIMEOUT_SECONDS = 3
 """Of the append, and of the search for its offset."""
@@ -32,9 +33,11 @@ _SEARCH_THREAD_COUNT = 3
 
 
 def append_to_bundle(file: ExchangeFile, bundle_path: str, context: TaskContext) -> ExchangeFile:
-    """file must be fsynced. Returns it with its entry, or unchanged after any error."""
+    """file must be fsynced. Returns it with its entry, or unchanged after any error or under a quota."""
     path = context.job_directory / bundle_path
     with suppress(OSError, subprocess.SubprocessError):
+        if not path.exists() and has_byte_quota(context.job_directory) is not False:
+            return file
         flags, start_index = os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0
         # MooseFS reports EEXIST even without O_EXCL if another mount has just created the file.
         with suppress(FileExistsError), open(os.open(path, flags, 0o666 & ~context.umask), "rb") as bundle:
@@ -115,9 +118,12 @@ def _find_offset(path: Path, file: ExchangeFile, start_index: int) -> int | None
 
 
 def _has_index(descriptor: int, file: ExchangeFile, offset: int) -> bool:
-    tail_bytes, end = min(file.size_bytes, thresholds.EXCHANGE_TAIL_BYTES), offset + file.size_bytes
+    def read_range(start: int, end: int) -> pa.Buffer:
+        if (content := read_pages(descriptor, offset + start, offset + end)).size < end - start:
+            raise CorruptDataError("the bundle is shorter")
+        return content
+
     with suppress(CorruptDataError):
-        if (tail := read_pages(descriptor, end - tail_bytes, end)).size == tail_bytes:
-            decode_index(memoryview(tail)[-get_index_size(memoryview(tail), tail_bytes) :], file.checksum)
-            return True
+        read_index(read_range, file.size_bytes, file.checksum, thresholds.EXCHANGE_TAIL_BYTES)
+        return True
     return False

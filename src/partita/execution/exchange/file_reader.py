@@ -17,9 +17,8 @@ from partita.execution.exchange.format import (
     BlockIndex,
     CorruptDataError,
     decode_block,
-    decode_index,
-    get_index_size,
     get_routing_keys,
+    read_index,
     verify_block,
 )
 from partita.execution.exchange.retained_rows import translate_rows
@@ -83,17 +82,11 @@ class ExchangeFileReader:
 
     def _read_tail(self) -> FileTail:
         size_bytes = self.file.size_bytes
+        tail_bytes = (
+            size_bytes if size_bytes <= thresholds.SMALL_EXCHANGE_FILE_BYTES else thresholds.EXCHANGE_TAIL_BYTES
+        )
         with translate_read_errors(self.file.path):
-            tail = self._read_range(
-                0
-                if size_bytes <= thresholds.SMALL_EXCHANGE_FILE_BYTES
-                else size_bytes - thresholds.EXCHANGE_TAIL_BYTES,
-                size_bytes,
-            )
-            index_bytes = get_index_size(memoryview(tail), size_bytes)
-            if index_bytes > tail.size:
-                tail = self._read_range(size_bytes - index_bytes, size_bytes)
-            index = decode_index(memoryview(tail)[-index_bytes:], self.file.checksum)
+            index, tail = read_index(self._read_range, size_bytes, self.file.checksum, tail_bytes)
         return FileTail(index, tail if tail.size == size_bytes else None)
 
     def set_tail(self, tail: FileTail) -> None:

@@ -6,6 +6,7 @@ and trailer, and the index holds the hash of each block, so every byte is verifi
 """
 
 import struct
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -66,6 +67,17 @@ def get_index_size(tail: memoryview, file_size_bytes: int) -> int:
     if magic != MAGIC or size_bytes > file_size_bytes:
         raise CorruptDataError("its trailer is invalid")
     return size_bytes
+
+
+def read_index(
+    read_range: Callable[[int, int], pa.Buffer], file_size_bytes: int, checksum: str, tail_bytes: int
+) -> tuple[BlockIndex, pa.Buffer]:
+    """Returns the verified index, and the end of the file: tail_bytes, or the whole index if that is larger."""
+    tail = read_range(max(file_size_bytes - tail_bytes, 0), file_size_bytes)
+    index_bytes = get_index_size(memoryview(tail), file_size_bytes)
+    if index_bytes > tail.size:
+        tail = read_range(file_size_bytes - index_bytes, file_size_bytes)
+    return decode_index(memoryview(tail)[-index_bytes:], checksum), tail
 
 
 def decode_index(encoded_index: memoryview, checksum: str) -> BlockIndex:
