@@ -13,7 +13,7 @@ written.
 
 **Failed attempt.** A guard that came only with a checkpoint missed the files of other writers.
 
-**Still open.** deltalake's full vacuum deletes the visible guard, so `pyarrow.dataset` returns no rows until the next
+**Still open.** An object's time cannot be set. In S3, deltalake's full vacuum therefore deletes the visible guard, and `pyarrow.dataset` returns no rows until the next
 commit. `TABLE/*.parquet` in another program finds other writers' files, as in any Delta table.
 
 **Cost.** A recursive glob over a tree that contains a table fails from its first version on.

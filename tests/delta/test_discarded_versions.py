@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext
 
+import duckdb
 import pytest
 from deltalake import DeltaTable
 
@@ -66,3 +67,35 @@ def test_vacuum_keeps_recent_versions_before_a_lost_entry(tmp_path, lost_version
     with pytest.raises(PlanningError, match=r"0002\.json is missing") if is_refused else nullcontext():
         vacuum_table(path)
     assert set(path.glob("_data/*/*.data")) == data_paths
+
+
+@pytest.mark.parametrize("rejected_texts", [("aa", "a"), ("z", "z", "a")])
+def test_vacuum_keeps_the_rejected_files_and_manifest_of_each_retained_version(tmp_path, rejected_texts):
+    path, input_path = tmp_path / "table", tmp_path / "input.parquet"
+    rows = "SELECT range % 200 AS url, range AS id, repeat(md5(range::VARCHAR), 20) AS body FROM range(300)"
+    duckdb.sql(f"COPY ({rows}) TO '{input_path}'")
+    unique_rows = f"FROM '{input_path}' QUALIFY row_number() OVER (PARTITION BY url ORDER BY id) = 1"
+    queries = [f"FROM ({unique_rows}) WHERE NOT contains(body, '{text}')" for text in rejected_texts]
+    for query in queries:
+        TableJob(query, path).commit()
+    assert vacuum_table(path).removed_file_count == 0
+    discard_version(path, len(queries) - 1)
+    assert not list_problems(path)
+    assert assert_table_equals(path, queries[-2])
+
+
+def test_pointer_to_a_discarded_checkpoint_is_reported_until_it_is_removed(tmp_path):
+    path = tmp_path / "table"
+    for row_count in (100, 1, 2):
+        TableJob(f"FROM range({row_count})", path).commit()
+    DeltaTable(path).create_checkpoint()
+    for version in (2, 1):
+        discard_version(path, version)
+    next(path.glob("_delta_log/*.checkpoint.parquet")).unlink()
+    (problem,) = list_problems(path)
+    assert "_last_checkpoint: names version 2" in problem
+    with pytest.raises(PlanningError, match="_last_checkpoint"):
+        TableJob("FROM range(2)", path)
+    (path / "_delta_log/_last_checkpoint").unlink()
+    assert not list_problems(path)
+    assert assert_table_equals(path, "FROM range(100)") == 100

@@ -24,5 +24,5 @@ def test_lost_chunk_is_found_although_its_pages_are_cached(tmp_path, method_name
         chunk_id = re.search(r"([0-9A-F]{16})_", service.run_tool("mfsfileinfo", str(lost_path)))[1]
         for chunk_path in tmp_path.glob(f"moosefs/chunkserver*/disk/*/chunk_{chunk_id}*"):
             chunk_path.write_bytes(b"")  # A chunkserver would keep a removed chunk open.
-        with pytest.raises(partita.PartitaError, match=f"storage error: .*{lost_path.name}"):
-            session.verify_output(verified_path)
+        (problem,) = session.verify_output(verified_path).problems
+        assert f"{lost_path.name}: is unreadable" in problem

@@ -20,9 +20,9 @@ from partita.model.status import JobStatus
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.interface import translate_storage_errors
+from partita.storage.verification import UNCHECKED
 from partita.udf.definitions import build_sql_function
 
-_UNREADABLE = "unreadable on a worker"
 _TASK_BYTES = 128 << 20
 _FILE_OVERHEAD_BYTES = 4 << 20
 _MAX_TASK_COUNT = 10_000
@@ -36,7 +36,7 @@ def check_files_on_cluster(
     check_file: Callable[[Any], str | None],
     files: Sequence[Any],
 ) -> list[str | None]:
-    """With its first two arguments bound, a CheckRunner. This process checks the files that a worker cannot read."""
+    """With its first two arguments bound, a CheckRunner."""
     storage = launcher.storage
     assert storage is not None
     if not files:
@@ -54,7 +54,7 @@ def check_files_on_cluster(
         source = f"read_parquet({quote_string(glob.escape(directory) + '/files')}, hive_partitioning = false)"
         definition = context.catalog.define_query(f"SELECT file_index, verify_file(file) AS problem FROM {source}", ())
         problems = dict(Dataset(context, definition).fetch_result(lambda relation: relation.fetchall(), on_progress))
-    return [check_file(file) if problems[index] == _UNREADABLE else problems[index] for index, file in enumerate(files)]
+    return [problems[index] for index in range(len(files))]
 
 
 def _encode_file_list(files: Sequence[Any]) -> bytes:
@@ -69,4 +69,4 @@ def _check_pickled_file(check_file: Callable[[Any], str | None], data: bytes) ->
     try:
         return check_file(pickle.loads(data))
     except OSError:
-        return _UNREADABLE
+        return UNCHECKED

@@ -18,13 +18,21 @@ from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError
 from partita.control.messages import ClusterStatus
 from partita.control.spawn import build_module_command
+from partita.control.threads import start_daemon_call
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.model.record import Record
+from partita.storage.mount import probe_mount
 from partita.storage.posix import PosixStorage
+from partita.storage.records import NO_SPACE_ERRNOS, replace_file
 
 _START_TIMEOUT_SECONDS = 60.0
 _STOP_TIMEOUT_SECONDS = 10.0
 _POLL_SECONDS = 0.02
+_PROBE_SECONDS = 5.0
+
+
+class _FullStorageError(ClusterStartError):
+    pass
 
 
 class NodeRecord(Record, frozen=True):
@@ -43,9 +51,16 @@ class BackgroundCluster:
         """The options of the latest start, until the cluster is stopped."""
 
     def start(
-        self, size: ClusterSize, driver_arguments: Sequence[str], first_worker_arguments: Sequence[str] = ()
+        self,
+        size: ClusterSize,
+        driver_arguments: Sequence[str],
+        first_worker_arguments: Sequence[str] = (),
+        options: bytes = b"{}",
     ) -> ClusterStatus:
-        """Starts the nodes that are not running, and waits until the driver has all workers."""
+        """Starts the nodes that are not running, waits until the driver has all workers, and saves options.
+
+        A failure kills the new nodes, unless they only wait for space: a driver may be needed to free it.
+        """
         self._storage.create_directory(self.node_directory.name)
         storage_arguments = ["--storage", self._storage.directory]
         commands = {"driver": build_module_command("partita.driver", [*storage_arguments, *driver_arguments])}
@@ -56,17 +71,27 @@ class BackgroundCluster:
                 *(() if index else first_worker_arguments),
             ]
             commands[f"worker{index}"] = build_module_command("partita.worker", worker_arguments)
-        children = {}
+        children, previous_options = {}, None
+        with suppress(OSError):
+            previous_options = self.options_path.read_bytes()
         try:
             with self._lock_records():
+                self.write_file(self.options_path.name, options)
                 running_names = self.find_processes().keys()
                 for name, command in commands.items():
                     if name not in running_names:
                         children[name] = self._start_node(name, command)
             return self._wait_until_ready(children, size.worker_count)
+        except _FullStorageError:
+            raise
         except BaseException:
             for child in children.values():
                 child.kill()
+            with suppress(OSError):
+                if previous_options is None:
+                    self.options_path.unlink()
+                else:
+                    self.write_file(self.options_path.name, previous_options)
             raise
 
     def stop(self) -> int:
@@ -97,9 +122,12 @@ class BackgroundCluster:
         return processes
 
     def write_file(self, name: str, data: bytes) -> None:
-        """Replaces a file of node_directory. The storage directory's group can read it under any umask."""
-        (self.node_directory / name).unlink(missing_ok=True)  # Another user may own it.
-        self._storage.write_file(f"{self.node_directory.name}/{name}", data)
+        """Replaces a file of node_directory, unless it has data. The storage's group can read it under any umask."""
+        path = f"{self.node_directory.name}/{name}"
+        with suppress(OSError):
+            if self._storage.read_file(path) == data:
+                return
+        replace_file(self._storage, path, data)
 
     @contextmanager
     def _lock_records(self) -> Iterator[None]:
@@ -126,6 +154,7 @@ class BackgroundCluster:
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=os.sep, start_new_session=True
             )
         try:
+            (self.node_directory / f"{name}.json").unlink(missing_ok=True)  # That of an exited node frees a block.
             self.write_file(f"{name}.json", msgspec.json.encode(NodeRecord(child.pid, command)))
         except BaseException:
             child.kill()  # stop finds a node only by its record.
@@ -135,17 +164,20 @@ class BackgroundCluster:
 
     def _wait_until_ready(self, children: dict[str, subprocess.Popen[bytes]], worker_count: int) -> ClusterStatus:
         deadline, has_storage_failed = time.monotonic() + _START_TIMEOUT_SECONDS, False
+        probe_at = time.monotonic() + _PROBE_SECONDS
         with DriverClient(self._storage) as driver:
             while time.monotonic() < deadline:
                 for name, child in children.items():
                     if child.poll() is not None:
-                        with open(self.node_directory / f"{name}.log", "rb") as log:
-                            last_line = format_log_tail(log.fileno()).rpartition("\n")[2]
+                        last_line = self._read_last_line(name)
                         raise ClusterStartError(f"{name} exited with status {child.returncode}: {last_line}")
                 try:
                     status = driver.get_cluster_status()
                     if sum(worker.state == "active" for worker in status.workers) >= worker_count:
                         return status
+                    if time.monotonic() >= probe_at:
+                        self._check_free_space()
+                        probe_at = time.monotonic() + _PROBE_SECONDS
                 except StorageUnavailableError:
                     # The driver replaces a lost epoch record, but only after a read that can outlast the timeout.
                     if not has_storage_failed:
@@ -153,9 +185,27 @@ class BackgroundCluster:
                 except DriverUnavailableError:
                     pass
                 time.sleep(_POLL_SECONDS)
+        self._check_free_space()
+        last_lines = "".join(f"\n  {name}: {self._read_last_line(name)}" for name in list(children)[:2])
         raise ClusterStartError(
             f"the cluster was not ready after {_START_TIMEOUT_SECONDS:.0f} seconds. See {self.node_directory}"
+            + last_lines
         )
+
+    def _read_last_line(self, name: str) -> str:
+        with suppress(OSError), open(self.node_directory / f"{name}.log", "rb") as log:
+            return format_log_tail(log.fileno()).rpartition("\n")[2]
+        return ""
+
+    def _check_free_space(self) -> None:
+        """A worker joins only after it has probed its mount with writes."""
+        with suppress(TimeoutError):
+            error = start_daemon_call(probe_mount, self._storage).exception(_PROBE_SECONDS)
+            if error and isinstance(cause := error.__cause__, OSError) and cause.errno in NO_SPACE_ERRNOS:
+                raise _FullStorageError(
+                    f"the storage directory is full ({cause.strerror}), so the nodes wait. They keep running, and "
+                    "continue once you free space, as with `partita cancel` or `partita gc`."
+                )
 
 
 def _stop_processes(processes: Sequence[psutil.Process]) -> None:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from partita.control.client import DriverClient
 from partita.control.errors import DriverUnavailableError, VersionMismatchError
+from partita.control.threads import start_daemon_call
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage import layout
 from partita.storage.cluster import read_latest_epoch
@@ -15,6 +16,8 @@ from partita.storage.mount_points import check_mounted, record_mount_point
 from partita.storage.posix import PosixStorage
 
 _FIRST_DRIVER_TIMEOUT_SECONDS = 5.0
+_VERSION_TIMEOUT_SECONDS = 30.0
+"""The read of a lost epoch record can block for minutes, and no client then reaches the driver."""
 
 
 class ClusterConnection(NamedTuple):
@@ -58,13 +61,22 @@ def connect_to_cluster(directory: str) -> ClusterConnection:
             if time.monotonic() >= deadline:
                 raise
         time.sleep(0.05)
-    driver = DriverClient(storage)
+    _connect_unless_down(driver := DriverClient(storage))
+    return ClusterConnection(storage, driver)
+
+
+def check_driver_version(storage: PosixStorage) -> None:
+    """Raises UsageError if a driver of another version runs, which may be unable to read this version's records."""
+    with DriverClient(storage) as driver, suppress(StorageUnavailableError, TimeoutError):
+        start_daemon_call(_connect_unless_down, driver).result(_VERSION_TIMEOUT_SECONDS)
+
+
+def _connect_unless_down(driver: DriverClient) -> None:
     try:
         with suppress(DriverUnavailableError):
             driver.get_cluster_status()
     except VersionMismatchError as error:
         raise UsageError(str(error)) from error
-    return ClusterConnection(storage, driver)
 
 
 def _build_no_cluster_error(storage: PosixStorage) -> UsageError:

@@ -53,7 +53,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from partita.driver.node import DriverNode
     from partita.storage.posix import PosixStorage
 
-    configure_logging(arguments.log_level)
+    configure_logging(arguments.log_level, has_event_loop=True)
     raise_descriptor_limit()
     tune_interpreter()
     host, port = arguments.listen

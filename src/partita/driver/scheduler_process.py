@@ -110,7 +110,7 @@ def _run_process() -> None:
         signal.signal(signal_number, signal.SIG_IGN)
     driver_socket = socket.socket(fileno=sys.stdin.fileno())
     settings: SchedulerSettings = pickle.loads(driver_socket.recv(_MAX_PACKET_BYTES))
-    configure_logging(logging.getLevelName(settings.log_level))
+    configure_logging(logging.getLevelName(settings.log_level), has_event_loop=True)
     tune_interpreter()
     selector = WorkerThrottlingSelector()
     asyncio.SelectorEventLoop(selector).run_until_complete(_serve_driver(driver_socket, settings, selector))

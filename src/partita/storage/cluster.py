@@ -3,15 +3,24 @@
 import re
 import secrets
 from contextlib import suppress
+from functools import partial
+
+import msgspec
 
 from partita.model.errors import UsageError
 from partita.model.job import EpochRecord
 from partita.storage import layout
 from partita.storage.crash_points import CrashPoint
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
-from partita.storage.records import create_exclusively, decode_record, encode_record, replace_file
-from partita.storage.reserve import NO_SPACE_ERRNOS, link_reserved_block
+from partita.storage.records import create_exclusively, decode_record, encode_record, remove_after_error, replace_file
+from partita.storage.reserve import (
+    NO_SPACE_ERRNOS,
+    ignore_full_storage,
+    link_reserved_block,
+    retry_with_reserved_inodes,
+)
 
+_CLAIM_PREFIX = f"{layout.EPOCHS_DIRECTORY}/claim-"
 _SECRET_FORMAT = re.compile(rb"[0-9a-fA-F]{64}\s*")
 
 
@@ -32,10 +41,7 @@ def read_epoch(storage: Storage, epoch: int) -> EpochRecord | None:
     """One lookup: a driver of epoch N has been replaced once epoch N + 1 exists."""
     path = layout.get_epoch_path(epoch)
     data = read_if_present(storage, path)
-    if data is None:
-        return None
-    record: EpochRecord = decode_record(path, data, EpochRecord)
-    return record
+    return None if data is None else _decode_epoch(storage, path, data)
 
 
 def create_nonce(storage: Storage, nonce: str) -> None:
@@ -62,12 +68,30 @@ def claim_epoch(storage: Storage, record: EpochRecord) -> EpochRecord:
     except OSError as error:
         if error.errno not in NO_SPACE_ERRNOS:
             raise
-        link_reserved_block(storage, path, encode_record(record))
+        with ignore_full_storage():  # An overwrite needs space under copy-on-write.
+            link_reserved_block(storage, path, encode_record(record))
         if not is_present(storage, path):
-            raise
+            _link_empty_claim(storage, path, record)
         winner = storage.read_file(path)
         storage.sync_directory(layout.EPOCHS_DIRECTORY)
-    return decode_record(path, winner, EpochRecord)
+    return _decode_epoch(storage, path, winner)
+
+
+def _link_empty_claim(storage: Storage, path: str, record: EpochRecord) -> None:
+    """Compete for path with an empty file, which needs no block. Its other name holds record."""
+    claim_path = _CLAIM_PREFIX + msgspec.json.encode(record).decode()
+    retry_with_reserved_inodes(storage, partial(storage.create_empty_file, claim_path))
+    with remove_after_error(storage, claim_path), suppress(FileExistsError):
+        retry_with_reserved_inodes(storage, partial(storage.link, claim_path, path))
+
+
+def _decode_epoch(storage: Storage, path: str, data: bytes) -> EpochRecord:
+    linked_paths = () if data else storage.find_links(layout.EPOCHS_DIRECTORY, {storage.get_info(path).inode})
+    for linked_path in linked_paths:
+        with suppress(msgspec.DecodeError):
+            return msgspec.json.decode(linked_path.removeprefix(_CLAIM_PREFIX), type=EpochRecord)
+    record: EpochRecord = decode_record(path, data, EpochRecord)
+    return record
 
 
 @translate_storage_errors()

@@ -22,9 +22,10 @@ from partita.storage.interface import NO_SYMLINK_ERRNOS, Storage, read_if_presen
 from partita.storage.layout import EPOCHS_DIRECTORY, TEMPORARY_SUFFIX
 
 Value = TypeVar("Value")
+NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 _MAGIC = b"partita"
 _ZLIB_HEADER = b"\x78\x01"
-_LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
+LOSS_ERRNOS = (errno.EIO, errno.ENXIO, errno.ESTALE, errno.EBADF, errno.EBADMSG, errno.EUCLEAN)
 _UNREADABLE_AFTER_READ_COUNT = 3
 _MAX_INLINE_BYTES = 4080
 _MAX_COMPRESSIBLE_BYTES = 8 * _MAX_INLINE_BYTES
@@ -94,7 +95,8 @@ def create_exclusively(
     directory_path, name = posixpath.split(path)
     temporary_name = f"{name}.{storage.generate_token()}{TEMPORARY_SUFFIX}"
     with storage.open_directory(directory_path) as directory:
-        directory.write_file(temporary_name, data, is_secret=is_secret)
+        with remove_after_error(directory, temporary_name):
+            directory.write_file(temporary_name, data, is_secret=is_secret)
         if crash_points:
             reach_crash_point(crash_points[0])
         link_error = OSError(errno.EIO, "the record is absent after a successful link", path)
@@ -107,7 +109,8 @@ def create_exclusively(
             reach_crash_point(crash_points[1])
         winner = read_winner(directory, name)
         if winner is None:
-            raise link_error
+            with remove_after_error(directory, temporary_name):
+                raise link_error
         directory.sync_directory("")
         with suppress(OSError):  # Cleanup removes a temporary name that stays behind.
             directory.remove_file(temporary_name)
@@ -173,29 +176,45 @@ def read_unless_lost(
 ) -> bytes | None:
     """Return None if the file is absent, and no bytes if it stays unreadable while writes to directory succeed.
 
+    probe replaces the writes.
+    """
+
+    def read_unless_absent() -> bytes | None:
+        with suppress(FileNotFoundError):
+            return read_file()
+        return None
+
+    result = repeat_unless_lost(read_unless_absent, probe or partial(probe_write, directory), conclusive_seconds)
+    return b"" if isinstance(result, OSError) else result
+
+
+def repeat_unless_lost(
+    read_file: Callable[[], Value], probe: Callable[[], object], conclusive_seconds: float = math.inf
+) -> Value | OSError:
+    """Return the last error if read_file keeps failing while probe, which must fail or block in an outage, succeeds.
+
     A file service gives the same errors for a file whose blocks are lost and during an outage. A repeated read that
     blocks for conclusive_seconds is the last. The first never is: one that began in an outage can fail after its end.
-    probe replaces the writes, and must fail or block during an outage.
     """
     for read_index in range(_UNREADABLE_AFTER_READ_COUNT):
         started_at = time.monotonic()
         try:
             return read_file()
-        except FileNotFoundError:
-            return None
         except OSError as error:
-            if error.errno not in _LOSS_ERRNOS:
+            if error.errno not in LOSS_ERRNOS:
                 raise
+            last_error = error
         read_seconds = time.monotonic() - started_at
-        (probe or partial(probe_write, directory))()
+        probe()
         if read_index > 0 and read_seconds >= conclusive_seconds:
             break
-    return b""
+    return last_error
 
 
 def probe_write(directory: Storage) -> None:
     name = f"probe.{directory.generate_token()}{TEMPORARY_SUFFIX}"
-    directory.write_file(name, _MAGIC)
+    with remove_after_error(directory, name):
+        directory.write_file(name, _MAGIC)
     directory.remove_file(name)
 
 
@@ -205,7 +224,7 @@ def skip_inaccessible_job(storage: Storage, job_id: str, messages: list[str]) ->
     try:
         yield
     except StorageUnavailableError as error:
-        if isinstance(error.__cause__, OSError) and error.__cause__.errno in _LOSS_ERRNOS:
+        if isinstance(error.__cause__, OSError) and error.__cause__.errno in LOSS_ERRNOS:
             with translate_storage_errors(), storage.open_directory(EPOCHS_DIRECTORY) as directory:
                 probe_write(directory)  # An outage fails this call too.
         elif not isinstance(error.__cause__, PermissionError):
@@ -216,5 +235,18 @@ def skip_inaccessible_job(storage: Storage, job_id: str, messages: list[str]) ->
 def replace_file(storage: Storage, path: str, data: bytes) -> None:
     """Replace a file atomically. Only for reports and logs, on which no guarantee depends."""
     temporary_path = f"{path}.{storage.generate_token()}{TEMPORARY_SUFFIX}"
-    storage.write_file(temporary_path, data)
-    storage.rename(temporary_path, path)
+    with remove_after_error(storage, temporary_path):
+        storage.write_file(temporary_path, data)
+        storage.rename(temporary_path, path)
+
+
+@contextmanager
+def remove_after_error(storage: Storage, temporary_path: str) -> Iterator[None]:
+    """On full storage, each repetition of a write would otherwise leave a file. An outage would fail the removal."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in NO_SPACE_ERRNOS:
+            with suppress(OSError):
+                storage.remove_file(temporary_path)
+        raise

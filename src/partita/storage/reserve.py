@@ -2,26 +2,28 @@
 
 Only the end of a job frees its space. Linking an existing record needs no new block, unless its directory must grow.
 For that, a publication can release a reserved file. A new driver overwrites the allocated block of another, and a
-commit to an object store those that its staging has reserved.
+commit to an object store those that its staging has reserved. MooseFS and tmpfs count each link as an inode, so empty
+files are reserved too, whose removal makes room for a link.
 """
 
-import errno
 import posixpath
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision, UnknownOutcome
 from partita.storage.crash_points import CrashPoint
 from partita.storage.interface import Result, Storage, read_if_present, translate_storage_errors
 from partita.storage.layout import RESERVE_DIRECTORY, TEMPORARY_SUFFIX
-from partita.storage.records import create_exclusively, encode_record
+from partita.storage.records import NO_SPACE_ERRNOS as NO_SPACE_ERRNOS
+from partita.storage.records import create_exclusively, encode_record, remove_after_error
 
-NO_SPACE_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 _SPACE_NAME = "space"
 _SPACE_BYTES = 64 << 10
 COMMIT_BLOCK_NAMES = tuple(f"block-{index}" for index in range(10))
 """For the verdict, two guards, the manifest, the entry, the commit mark and two checkpoints with their pointers."""
 _BLOCK_NAMES = COMMIT_BLOCK_NAMES[:4]
+_INODE_NAMES = tuple(f"inode-{index}" for index in range(8))
 _RESERVED_DECISIONS = (
     Published(),
     Failure("the storage file system was full, so the cause could not be recorded. Free space, then resume the job."),
@@ -43,12 +45,23 @@ def write_reserved_decisions(storage: Storage) -> None:
             with ignore_full_storage(), storage.open_directory(RESERVE_DIRECTORY) as directory:
                 # link_reserved_block must not take a file that is still being written.
                 temporary_name = storage.generate_token() + TEMPORARY_SUFFIX
-                try:
+                with remove_after_error(directory, temporary_name):
                     directory.write_file(temporary_name, bytes(size_bytes))
-                except OSError:
-                    directory.remove_file(temporary_name)
-                    raise
                 directory.rename(temporary_name, name)
+    with ignore_full_storage():
+        for name in sorted(set(_INODE_NAMES).difference(names)):
+            storage.create_empty_file(f"{RESERVE_DIRECTORY}/{name}")
+
+
+def retry_with_reserved_inodes(storage: Storage, operation: Callable[[], Result]) -> Result:
+    """While operation finds no space, remove one reserved file and repeat it. Another process may take that inode."""
+    names = iter(_INODE_NAMES)
+    while True:
+        try:
+            return operation()
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRNOS or not any(_try_release(storage, name) for name in names):
+                raise
 
 
 def link_reserved_block(storage: Storage, path: str, data: bytes, block_directory: str = RESERVE_DIRECTORY) -> None:
@@ -58,9 +71,10 @@ def link_reserved_block(storage: Storage, path: str, data: bytes, block_director
         for name in _BLOCK_NAMES if block_directory == RESERVE_DIRECTORY else COMMIT_BLOCK_NAMES:
             with suppress(FileNotFoundError):
                 directory.rename(name, temporary_name)
-                directory.write_file(temporary_name, data)
-                with suppress(FileExistsError):
-                    directory.link(temporary_name, storage.resolve_path(path))
+                with remove_after_error(directory, temporary_name), suppress(FileExistsError):
+                    directory.write_file(temporary_name, data)
+                    link = partial(directory.link, temporary_name, storage.resolve_path(path))
+                    retry_with_reserved_inodes(storage, link)
                 directory.remove_file(temporary_name)
                 return
 
@@ -80,7 +94,7 @@ def create_commit_record(
     if (winner := read_if_present(storage, path)) is not None:
         storage.sync_directory(posixpath.dirname(path))
         return winner
-    _release_reserved_space(storage)
+    _try_release(storage, _SPACE_NAME)
     return create_exclusively(storage, path, data, crash_points)
 
 
@@ -91,7 +105,7 @@ def retry_with_reserved_space(storage: Storage, operation: Callable[[], Result])
     except OSError as error:
         if error.errno not in NO_SPACE_ERRNOS or error.filename2 is None:
             raise
-    _release_reserved_space(storage)
+    _try_release(storage, _SPACE_NAME)
     return operation()
 
 
@@ -118,9 +132,11 @@ def ignore_full_storage() -> Iterator[None]:
             raise
 
 
-def _release_reserved_space(storage: Storage) -> None:
+def _try_release(storage: Storage, name: str) -> bool:
     with suppress(FileNotFoundError):
-        storage.remove_file(f"{RESERVE_DIRECTORY}/{_SPACE_NAME}")
+        storage.remove_file(f"{RESERVE_DIRECTORY}/{name}")
+        return True
+    return False
 
 
 def _get_name(decision: RunDecision) -> str:

@@ -18,13 +18,17 @@ from partita.model.paths import is_object_url
 from partita.model.plan import CsvFraming
 from partita.model.record import Record
 from partita.storage.close_pacing import pace_calls
-from partita.storage.interface import FileTree, translate_storage_errors
+from partita.storage.interface import FileTree, Result, translate_storage_errors
 from partita.storage.layout import OUTPUT_MANIFEST_NAME
 from partita.storage.output_manifest import find_output_manifest, read_output_manifest
 from partita.storage.posix import PosixStorage
+from partita.storage.records import repeat_unless_lost
 
 CheckRunner = Callable[[Callable[[Any], str | None], Sequence[Any]], list[str | None]]
 """Returns the problem that a check finds in each file. Both are picklable, and a file has size_bytes."""
+UNCHECKED = "unchecked"
+"""The result of a CheckRunner for a file that it could not read."""
+_CONCLUSIVE_READ_SECONDS = 20.0
 _READ_SIZE_BYTES = 4 << 20
 
 
@@ -45,7 +49,7 @@ def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner |
     if manifest is None:
         raise UsageError(f"{storage.directory} is not a Partita output: it has no valid {OUTPUT_MANIFEST_NAME}")
     check_file = partial(verify_file, storage.directory, csv_framings=manifest.csv_framings)
-    file_problems = run_file_checks(storage, check_file, manifest.files, run_checks)
+    file_problems = run_file_checks(storage, check_file, manifest.files, run_checks, OUTPUT_MANIFEST_NAME)
     problems = [
         f"{file.path}: {problem}" for file, problem in zip(manifest.files, file_problems, strict=True) if problem
     ]
@@ -65,11 +69,29 @@ def verify_output(output_path: str | os.PathLike[str], run_checks: CheckRunner |
 
 
 def run_file_checks(
-    tree: FileTree, check_file: Callable[[Any], str | None], files: Sequence[Any], run_checks: CheckRunner | None
+    tree: FileTree,
+    check_file: Callable[[Any], str | None],
+    files: Sequence[Any],
+    run_checks: CheckRunner | None,
+    probe_path: str,
 ) -> list[str | None]:
-    if run_checks is not None:
-        return run_checks(check_file, files)
-    return tree.run_parallel(pace_calls(check_file, files, tree.resolve_path("")), files)
+    """A file that stays unreadable while the file at probe_path is readable has a problem. Otherwise raises OSError."""
+
+    def check_unless_lost(file: Any) -> str | None:
+        return call_unless_lost(partial(check_file, file), tree, probe_path)
+
+    if run_checks is None:
+        return tree.run_parallel(pace_calls(check_unless_lost, files, tree.resolve_path("")), files)
+    results = zip(files, run_checks(check_file, files), strict=True)
+    return [check_unless_lost(file) if problem == UNCHECKED else problem for file, problem in results]
+
+
+def call_unless_lost(read_files: Callable[[], Result], tree: FileTree, probe_path: str) -> Result | str:
+    """Return the problem if read_files keeps failing while the file at probe_path is readable."""
+    probe = partial(tree.read_file, probe_path, max_bytes=1, use_cache=False)
+    if isinstance(result := repeat_unless_lost(read_files, probe, _CONCLUSIVE_READ_SECONDS), OSError):
+        return f"is unreadable ({result.strerror}), although other files are readable. Its data is lost or offline."
+    return result
 
 
 def verify_file(
@@ -89,6 +111,8 @@ def verify_file(
             row_count = _count_rows(file, expected.path, csv_framings or {})
     except FileNotFoundError:
         return "missing"
+    except (IsADirectoryError, NotADirectoryError) as error:
+        return f"is not a file: {error.strerror}"
     except pa.ArrowInvalid as error:
         return f"is not a Parquet file: {error}"
     return None if row_count in (None, expected.row_count) else f"has {row_count} rows, expected {expected.row_count}"

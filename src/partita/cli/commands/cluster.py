@@ -15,7 +15,7 @@ from partita.client.background_cluster import BackgroundCluster
 from partita.client.discovery import open_storage
 from partita.client.errors import ClusterStartError
 from partita.storage.mount import initialize_storage
-from partita.storage.reserve import NO_SPACE_ERRNOS
+from partita.storage.reserve import NO_SPACE_ERRNOS, ignore_full_storage
 from partita.worker.resource_units import add_resource_option, format_resource_arguments, parse_resources
 
 _SAVED_OPTION_NAMES = ("workers", "slots", "task_memory", "web", "state_limit", "resource")
@@ -65,17 +65,16 @@ def run_command(arguments: argparse.Namespace) -> None:
         web_address = arguments.web or f"127.0.0.1:{_choose_web_port(port_path)}"
         limit_arguments = [] if arguments.state_limit is None else ["--state-limit", str(arguments.state_limit)]
         resource_arguments = format_resource_arguments(parse_resources(arguments.resource))
-        status = cluster.start(
-            options.get_cluster_size(arguments), ["--web", web_address, *limit_arguments], resource_arguments
-        )
-        saved_options = {name: getattr(arguments, name) for name in _SAVED_OPTION_NAMES}
-        cluster.write_file(cluster.options_path.name, json.dumps(saved_options).encode())
+        saved_options = json.dumps({name: getattr(arguments, name) for name in _SAVED_OPTION_NAMES}).encode()
+        driver_arguments = ["--web", web_address, *limit_arguments]
+        status = cluster.start(options.get_cluster_size(arguments), driver_arguments, resource_arguments, saved_options)
         process_ids = {name: process.pid for name, process in cluster.find_processes().items()}
         result = {"process_ids": process_ids, "web_url": status.driver.web_url}
         slot_count = sum(worker.slot_count for worker in status.workers)
         text = f"cluster ready: {len(status.workers)} workers, {slot_count} slots\nlogs: {cluster.node_directory}"
         if status.driver.web_url:
-            cluster.write_file(port_path.name, str(urlsplit(status.driver.web_url).port).encode())
+            with ignore_full_storage():
+                cluster.write_file(port_path.name, str(urlsplit(status.driver.web_url).port).encode())
             text += f"\nweb UI: {status.driver.web_url}"
     print_result(format_json(result) if arguments.json else text)
 

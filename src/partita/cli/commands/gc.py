@@ -6,7 +6,7 @@ import time
 from partita.cli import options
 from partita.cli.terminal import format_json, print_result
 from partita.cli.watchdog import exit_when_blocked
-from partita.client.discovery import open_storage
+from partita.client.discovery import check_driver_version, open_storage
 from partita.storage.garbage_collection import DEFAULT_RETENTION_SECONDS, collect_garbage
 
 
@@ -25,7 +25,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 @exit_when_blocked()
 def run_command(arguments: argparse.Namespace) -> None:
-    report = collect_garbage(open_storage(arguments.storage), time.time(), arguments.retention, arguments.force)
+    check_driver_version(storage := open_storage(arguments.storage))
+    report = collect_garbage(storage, time.time(), arguments.retention, arguments.force)
     if arguments.json:
         print_result(format_json(report))
         return

@@ -32,7 +32,6 @@ from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.trees import ObjectTree, select_tree
 
 _MAX_ENTRY_COUNT = 10
-_POINTER_NAME = "_last_checkpoint"
 _DAMAGED_ENTRY_OPTION = "--allow-damaged-entry"
 _logger = logging.getLogger(__name__)
 
@@ -84,7 +83,7 @@ def run_checkpoint_process(
 
 def list_checkpoint_paths(version: int) -> tuple[str, str]:
     """Return the paths of the checkpoint and of the pointer to it, relative to the table."""
-    return f"{log.LOG_DIRECTORY}/{version:020}.checkpoint.parquet", f"{log.LOG_DIRECTORY}/{_POINTER_NAME}"
+    return f"{log.LOG_DIRECTORY}/{version:020}.checkpoint.parquet", log.POINTER_PATH
 
 
 def _read_copy(directory: str, url: str) -> bytes:
@@ -144,7 +143,7 @@ def _add_page_checksums(path: Path) -> None:
         with pq.ParquetWriter(path, reader.schema_arrow, **options) as writer:
             for batch in reader.iter_batches():
                 writer.write_batch(batch)
-    pointer = json.loads((pointer_path := path.with_name(_POINTER_NAME)).read_bytes())
+    pointer = json.loads((pointer_path := path.with_name(posixpath.basename(log.POINTER_PATH))).read_bytes())
     pointer_path.write_text(json.dumps(pointer | {"sizeInBytes": path.stat().st_size}))
 
 

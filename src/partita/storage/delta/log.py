@@ -28,10 +28,14 @@ files, but reads only files that are named after a split if there are any."""
 GUARD_CONTENT = b"This directory is a Delta table. Read it with delta_scan, deltalake or polars.scan_delta.\n"
 GLOB_GUARD_PATH = f"{LOG_DIRECTORY}/read-this-delta-table-through-its-log.parquet"
 """Makes a recursive glob fail instead of returning the rows of a checkpoint or of other writers' files."""
+POINTER_PATH = f"{LOG_DIRECTORY}/_last_checkpoint"
+"""Other readers start their listing of the log at the version in this file."""
 STAGED_ENTRY_NAME = "_log_entry"
 COMMIT_DIRECTORY_PATTERN = re.compile(r"(\d+)-([0-9a-f]{16})")
 _ENTRY_PATTERN = re.compile(r"(\d{20})\.json")
 _CHECKPOINT_PATTERN = re.compile(r"(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10})|(\.[0-9a-f-]{36}))?\.(?:parquet|json)")
+_S3_SCHEME_PATTERN = re.compile(r"\As3[an]?://", re.IGNORECASE)
+"""Hadoop, through which Spark writes, has the schemes s3a and s3n."""
 _MAX_COMMIT_INFO_BYTES = 4096
 
 
@@ -81,8 +85,8 @@ def decode_log_path(log_path: str) -> str:
 def resolve_log_path(table_path: str, log_path: str) -> str:
     """Return the absolute path of a URI in the log."""
     path, is_in_bucket = decode_log_path(log_path), is_object_url(table_path)
-    if is_in_bucket and log_path.startswith(S3_PREFIX):
-        return path
+    if is_in_bucket and _S3_SCHEME_PATTERN.match(log_path):
+        return _S3_SCHEME_PATTERN.sub(S3_PREFIX, path)
     if re.match(r"(?!file:)[a-z][a-z0-9+.-]*:/", log_path) or (is_in_bucket and path.startswith("/")):
         raise UnsupportedQueryError(
             f"The file {log_path} of the table {table_path}", "it is in another kind of storage", "copy the table"
@@ -118,6 +122,14 @@ def find_checkpoint_version(table: FileTree, listing: LogListing, max_version: i
     """Return -1 if there is no checkpoint. Power loss leaves an empty file if its writer does not fsync."""
     versions = sorted((version for version in listing.checkpoints if version <= max_version), reverse=True)
     return next((v for v in versions if all(table.get_info(path).size_bytes for path in listing.checkpoints[v])), -1)
+
+
+def read_pointer_version(table: FileTree) -> int:
+    """Return -1 if POINTER_PATH is absent or invalid, in which case readers ignore it."""
+    with suppress(FileNotFoundError, PermissionError, ValueError, KeyError, TypeError):
+        table.revalidate(POINTER_PATH)
+        return msgspec.convert(msgspec.json.decode(table.read_file(POINTER_PATH))["version"], int)
+    return -1
 
 
 def list_versions(storage: FileTree, table_path: str) -> list[int]:

@@ -79,7 +79,19 @@ def _is_rewrite(table: FileTree, version: int) -> bool:
 
 def _list_damage(table: FileTree, snapshot: TableSnapshot, first_version: int) -> list[_Damage]:
     entries = _check_entries(table, snapshot, first_version)
-    return [*entries, *_check_columns(table, snapshot), *_check_checkpoint(table, snapshot)]
+    checkpoint_damage = list(_check_checkpoint(table, snapshot)) or _check_pointer(table, snapshot)
+    return [*entries, *_check_columns(table, snapshot), *checkpoint_damage]
+
+
+def _check_pointer(table: FileTree, snapshot: TableSnapshot) -> Iterator[_Damage]:
+    """The log is listed after the pointer is read, because another writer may have extended it since snapshot."""
+    version = log.read_pointer_version(table)
+    if version > snapshot.version and version > max(log.list_versions(table, ""), default=-1):
+        description = (
+            f"{log.POINTER_PATH}: names version {version}, which the log lacks, so other readers fail until that file "
+            "is removed"
+        )
+        yield _Damage(snapshot.version, description, "If that version was committed, restore the log instead.")
 
 
 def _check_entries(table: FileTree, snapshot: TableSnapshot, first_version: int) -> Iterator[_Damage]:

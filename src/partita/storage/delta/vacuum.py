@@ -16,6 +16,7 @@ from itertools import chain, starmap
 
 from partita.files.posix.real_paths import resolve_real_path
 from partita.model.errors import UsageError
+from partita.model.job import OutputManifest
 from partita.model.paths import normalize_path
 from partita.model.record import Record
 from partita.model.table import TableFile
@@ -105,21 +106,14 @@ def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
     if index < 0 and versions[0]:  # The entry of cutoff_time has expired, and the next checkpoint has its tombstones.
         recent_paths += checkpoints.get(min((item for item in checkpoints if item >= versions[0] - 1), default=0), ())
     # A file of a retained version is either in the latest one, or was removed since.
-    # The next refresh continues from the last version that is not an append.
-    manifests = (
-        log.read_version_manifest(table, "", latest.version),
-        log.find_refresh_manifest(table, "", latest.version),
-    )
-    states = {manifest.commit_id: manifest.table for manifest in manifests if manifest and manifest.table}
-    current_files = chain(latest.files, *(state.rejected_files for state in states.values()))
-    needed_paths = _list_paths(table_path, chain(current_files, _read_removed_files(table, recent_paths)))
+    needed_paths = _list_paths(table_path, chain(latest.files, _read_removed_files(table, recent_paths)))
+    needed_paths |= _list_state_paths(table, table_path, retained_versions := versions[max(index, 0) :])
     directories = _select_commit_directories(table_path, directory_names, latest.version)
     kept_directories = {path.rpartition("/")[0] for path in needed_paths}
-    for commit_id, state in states.items():
-        kept_directories.add(f"{table_path}/{log.get_commit_directory(state.change.version, commit_id)}")
     # After log cleanup, only the manifest names the job of such a version, which its retry must not apply again.
-    # The check of the last checkpoint needs the manifests of its version and of the next one.
-    checked_versions = (max(checkpoints), max(checkpoints) + 1) if checkpoints else ()
+    # The check of a checkpoint needs the manifests of its version and of the next one.
+    earlier_checkpoints = [version for version in checkpoints if version <= retained_versions[0]]
+    checked_versions = (max(earlier_checkpoints), max(earlier_checkpoints) + 1) if earlier_checkpoints else ()
     kept_directories.update(
         f"{table_path}/{log.get_commit_directory(version, commit_id)}"
         for version, commit_id in log.parse_commit_directories(directory_names, latest.version)
@@ -143,6 +137,27 @@ def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
     unreferenced_paths = _find_unreferenced_files(table, other_names, needed_paths, cutoff_time)
     unreferenced_paths += _find_discarded_files(table, directory_names, latest.version, entry_paths[-1], cutoff_time)
     return VacuumReport(versions[max(index, 0)], latest.version, len(sizes), sum(sizes), unreferenced_paths)
+
+
+def _list_state_paths(table: FileTree, table_path: str, versions: list[int]) -> set[str]:
+    """Return the manifests and rejected files that verify and a refresh need if one of versions is the latest.
+
+    A refresh continues from the last version that is not an append.
+    """
+
+    def list_manifest_paths(manifest: OutputManifest | None) -> set[str]:
+        if manifest is None or manifest.table is None:
+            return set()
+        directory = log.get_commit_directory(manifest.table.change.version, manifest.commit_id)
+        manifest_path = f"{table_path}/{directory}/{OUTPUT_MANIFEST_NAME}"
+        return {manifest_path, *_list_paths(table_path, manifest.table.rejected_files)}
+
+    def add_version_paths(version: int) -> None:
+        paths.update(list_manifest_paths(log.read_version_manifest(table, "", version)))
+
+    paths = list_manifest_paths(log.find_refresh_manifest(table, "", versions[0]))
+    table.run_parallel(add_version_paths, versions, is_latency_bound=True)
+    return paths
 
 
 def _find_discarded_files(

@@ -42,7 +42,8 @@ def verify_table(snapshot: TableSnapshot, run_checks: CheckRunner | None = None)
         if directory_manifest := find_output_manifest(table, directory):
             entries |= {f"{directory}/{entry.path}": entry for entry in directory_manifest.files}
     expected_files = [_ExpectedFile(file, entries.get(file.log_path), file.size_bytes) for file in files]
-    results = run_file_checks(table, partial(_verify_table_file, table.directory), expected_files, run_checks)
+    check_file = partial(_verify_table_file, table.directory)
+    results = run_file_checks(table, check_file, expected_files, run_checks, log.get_entry_path("", snapshot.version))
     problems = [f"{file.log_path}: {problem}" for file, problem in zip(files, results, strict=True) if problem]
     row_count = sum(file.live_row_count for file in snapshot.files)
     log_problems = find_log_damage(table, snapshot)
