@@ -13,5 +13,4 @@ and links it. A starting driver skips the probe of a full file system that an ea
 
 **Limits.** Four claims until there is space again, and none on a file system that copies on write. A waiting client then exits with 5.
 
-**Test.** `tests/faults/test_unusable_drivers.py`. `tests/known_issues/test_node_resources.py` shows both limits, and emulates
-copy-on-write by failing every `write` with ENOSPC.
+**Test.** `tests/faults/test_unusable_drivers.py`. [A later fix](bug-takeovers-on-full-storage.md) removed both limits.

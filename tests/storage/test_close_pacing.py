@@ -42,7 +42,7 @@ def test_checked_files_beyond_the_budget_are_closed_in_later_intervals(storage, 
 def test_verify_opens_a_bounded_number_of_files_in_each_interval(storage, clock, monkeypatch):
     monkeypatch.setattr(close_pacing, "MAX_CLOSE_COUNT", 2)
     clock.sleep = lambda _: setattr(clock, "now", clock.now + 1)
-    times = run_file_checks(storage, lambda _: clock.now, range(7), None)
+    times = run_file_checks(storage, lambda _: clock.now, range(7), None, "")
     assert times == [0] * 4 + [REPORT_INTERVAL_SECONDS] * 3
 
 
