@@ -28,11 +28,16 @@ from partita.sources.replacement_check import AbsentOutput, find_absent_output, 
 from partita.storage.delta import log
 from partita.storage.layout import (
     HIDDEN_SUFFIX,
+    JOBS_DIRECTORY,
     LOCAL_STORAGE_PREFIX,
+    MANAGED_DIRECTORIES,
     REPLACEMENT_GUARD_INFIX,
     REPLACEMENT_MARKER_PREFIX,
+    TICKET_PREFIX,
     TOMBSTONE_NAME,
+    TOP_LEVEL_DIRECTORIES,
     format_marker_suffix,
+    get_job_directory,
 )
 
 _FILE_URL_PREFIX = re.compile(r"\Afile:(//(localhost)?)?(?=/[^/])")
@@ -343,7 +348,7 @@ class _Walker:
     def list_directories(self, directories: Sequence[str]) -> list[_DirectoryEntries]:
         unlisted = [directory for directory in directories if directory not in self.entries]
         listings = _list_input_directories(unlisted) if unlisted else []
-        self.entries.update(zip(unlisted, map(_omit_internal_directories, listings), strict=True))
+        self.entries.update(zip(unlisted, map(_omit_internal_directories, unlisted, listings), strict=True))
         for directory, listing in zip(unlisted, listings, strict=True):
             if listing is None and not is_object_url(directory):
                 self._confirm_absence(directory)
@@ -440,7 +445,7 @@ class _Walker:
         if target in covered_paths:
             return False
         covered_paths.add(target)
-        entries = _omit_internal_directories(_list_directory(target))
+        entries = _omit_internal_directories(f"{target}/", _list_directory(target))
         return bool(self._filter_names(entries.file_names)) or any(
             self._reaches_other_files(f"{target}/{name}", covered_paths) for name in entries.directory_names
         )
@@ -455,7 +460,7 @@ def _refuse_dangling_directories(parent: str, entries: _DirectoryEntries, compon
 
 def list_matching_directories(parents: Sequence[str], component: str) -> list[str]:
     """Returns the directories and the dangling links that component matches. Each parent ends in a slash."""
-    listings = map(_omit_internal_directories, _list_input_directories(parents) if parents else ())
+    listings = map(_omit_internal_directories, parents, _list_input_directories(parents) if parents else ())
     return [
         f"{parent}{name}/"
         for parent, entries in zip(parents, listings, strict=True)
@@ -479,14 +484,19 @@ def _list_directory(path: str) -> DirectoryListing:
     return select_store(path).list_directories([f"{path}/"])[0] or DirectoryListing()
 
 
-def _omit_internal_directories(listing: DirectoryListing | None) -> _DirectoryEntries:
+def _omit_internal_directories(directory: str, listing: DirectoryListing | None) -> _DirectoryEntries:
     if listing is None:
         return _DirectoryEntries()
     internal_names = {
         name
         for name in listing.directory_names
-        if name.startswith((REPLACEMENT_MARKER_PREFIX, LOCAL_STORAGE_PREFIX)) or _INTERNAL_NAME.search(name)
+        if name.startswith((REPLACEMENT_MARKER_PREFIX, LOCAL_STORAGE_PREFIX, TICKET_PREFIX))
+        or _INTERNAL_NAME.search(name)
     }
+    if set(TOP_LEVEL_DIRECTORIES).issubset(listing.directory_names):
+        # A storage directory. An entry that is only named like a job directory may hold a user's input.
+        job_ids = _list_directory(directory + JOBS_DIRECTORY).directory_names
+        internal_names.update(MANAGED_DIRECTORIES, map(get_job_directory, job_ids))
     return _DirectoryEntries(
         listing.file_names,
         [name for name in listing.directory_names if name not in internal_names],
