@@ -10,8 +10,18 @@ That breaks P3. The repetition cannot commit, so it costs only time.
 outcome gets. Each link reaches the file service, so the attempt wins if the record is lost instead of hidden. The simulator's worker
 calls the same function. It costs a slot for that time, and nothing otherwise.
 
-**Open.** An attempt that fails before its link learns nothing, and its retry on that mount finds the cached failed lookup. Only a link
-to the record's name bypasses that cache, and a task needs its result for that. The driver could read the record before each retry,
-but its mount can have the same cache.
+**Second fix.** An attempt that failed before its link had learned nothing, and its retry on that mount found the cached failed lookup.
+A retry now also lists the job directory. If the listing has the record, the attempt waits for it, and after 31 s fails without executing.
+The driver marks an attempt that follows an ended one, and the worker one whose task it has attempted for any driver.
 
-**Test.** `tests/known_issues/test_saved_tasks.py`, in which only that case is still an expected failure.
+| Rejected | Why |
+|---|---|
+| The driver reads the record before a retry | Its mount can have the same cache. |
+| A link as a probe | If it succeeds, it takes the name from a concurrent attempt that has the result. |
+| A retry waits for the cache to expire | Every retry would wait, for a time that no call reports. |
+
+**Cost.** One listing for each retry on a FUSE mount, not measured. MooseFS is exempt, because it caches no failed lookup by default.
+
+**Open.** A daemon that also holds an older listing, and MooseFS with `mfsnegentrycacheto`.
+
+**Test.** `tests/known_issues/test_saved_tasks.py`, in which only the cached listing is still an expected failure.

@@ -30,14 +30,22 @@ def submit_failed_job(cluster, request):
     return job.store
 
 
-@pytest.mark.parametrize("query", ["SELECT max(id) FROM 'limit.csv'", "SELECT content[4] FROM read_text('limit.csv')"])
-def test_failed_job_resumes_only_while_its_variable_has_the_same_value(cluster, tmp_path, monkeypatch, query):
+@pytest.mark.parametrize(
+    ("query", "value"),
+    [
+        ("SELECT max(id) FROM 'limit.csv'", "1"),
+        ("SELECT max(id) FROM 'limit.csv'", "now()"),
+        ("SELECT content[4] FROM read_text('limit.csv')", "random()"),
+    ],
+)
+def test_failed_job_resumes_only_while_its_variable_has_the_same_value(cluster, tmp_path, monkeypatch, query, value):
     monkeypatch.chdir(tmp_path)
     write_pages(tmp_path / "pages.parquet", 0)
     (limit_path := tmp_path / "limit.csv").write_text("id\n3\n")
     script = (
         f"SET VARIABLE maximum = ({query});"
-        "COPY (SELECT id FROM 'pages.parquet' WHERE id < getvariable('maximum')::INTEGER) TO 'output' (FORMAT parquet)"
+        f"COPY (SELECT id, {value} AS value FROM 'pages.parquet' WHERE id < getvariable('maximum')::INTEGER) "
+        "TO 'output' (FORMAT parquet)"
     )
     store = submit_failed_job(cluster, request := JobRequest(script, JobSettings(), "night"))
     limit_path.write_text("id\n5\n")
@@ -55,6 +63,30 @@ def test_interrupted_local_job_reads_a_file_that_was_added_since(workspace):
     write_pages(workspace.directory / "pages/3.parquet", 3000)
     run_job(workspace, "--job-id=night")
     workspace.assert_output_is_exact()
+
+
+@pytest.mark.parametrize("crash_point", [CrashPoint.DECISION_AFTER_LINK, CrashPoint.REPLACE_AFTER_RENAME])
+def test_local_run_with_other_input_replaces_the_decided_commit_of_a_killed_run(workspace, crash_point):
+    run_job(workspace)
+    interrupt_job(workspace, crash_point, "--overwrite")
+    write_pages(workspace.directory / "pages/3.parquet", 3000)
+    assert run_job(workspace, "--overwrite")["state"] == "committed"
+    workspace.assert_output_is_exact()
+    assert not workspace.list_local_storage()
+
+
+def test_append_that_lost_to_another_is_told_to_use_a_new_job_id(cluster, tmp_path):
+    script = f"COPY (SELECT 1 AS id) TO '{tmp_path}/table' (FORMAT parquet)"
+    request = JobRequest(script, JobSettings(table=TableOptions(append=True)))
+    jobs = [submit_to_cluster(cluster.storage.directory, replace(request, job_id=name)).job for name in "ab"]
+    cluster.start_worker()
+    for job in jobs:
+        job.close()
+    messages = {job.spec.job_id: cluster.wait_for_job(job.store).failure_message for job in jobs}
+    (failed_id,) = filter(messages.get, messages)
+    assert messages[failed_id].endswith("Run it again under a new job id.")
+    with pytest.raises(UsageError, match=f"table {tmp_path}/table has received another version"):
+        submit_to_cluster(cluster.storage.directory, replace(request, job_id=failed_id))
 
 
 def test_local_job_that_another_run_displaced_is_not_reported_as_cancelled(workspace):
@@ -90,7 +122,8 @@ def test_interrupted_local_job_has_the_priority_of_its_retry(workspace):
     assert status["priority"] == 3 and status["recovered_task_count"] > 0
 
 
-def test_resumed_job_replaces_the_output_of_another_user_if_its_retry_has_force(cluster, workspace):
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_job_that_is_resumed_with_force_replaces_the_output_of_another_user(cluster, workspace, is_retry):
     script = f"COPY (SELECT 1 AS id) TO '{workspace.output}' (FORMAT parquet)"
     store = submit_failed_job(cluster, request := JobRequest(script, JobSettings(), "night", overwrite=True))
     run_job(workspace)
@@ -98,7 +131,10 @@ def test_resumed_job_replaces_the_output_of_another_user_if_its_retry_has_force(
     manifest_path.write_text(
         json.dumps(json.loads(manifest_path.read_text()) | {"user": "other", "manifest_checksum": None})
     )
-    submit_to_cluster(cluster.storage.directory, replace(request, force=True)).job.close()
+    if is_retry:
+        submit_to_cluster(cluster.storage.directory, replace(request, force=True)).job.close()
+    else:
+        run_command("resume", "night", "--force", "--detach", "--storage", cluster.storage.directory)
     cluster.start_worker()
     assert cluster.wait_for_job(store).state == "committed"
 

@@ -12,3 +12,13 @@ def test_added_rows_do_not_offset_the_deletion_of_appended_rows(crawl):
     crawl.write_pages("o", "range(3000, 4000)")
     with pytest.raises(PlanningError, match="would delete 900 of the 2,700 rows"):
         crawl.run_job(max_deleted_percent=5)
+
+
+def test_refresh_that_reuses_no_row_counts_the_decrease_of_the_row_count(crawl):
+    crawl.run_job()
+    for name in "mn":
+        (crawl.directory / f"pages-{name}.parquet").unlink()
+    crawl.write_pages("o", "range(200, 2000)")
+    with pytest.raises(PlanningError, match="refresh would delete 180 of the 1,800 rows"):
+        crawl.run_job(max_deleted_percent=5)
+    assert crawl.run_job(max_deleted_percent=10).row_count == 1620

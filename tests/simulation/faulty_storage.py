@@ -111,6 +111,8 @@ class FaultyStorage:
     def may_cache_entries(self) -> bool:
         return self.mount.cache is not None
 
+    may_hide_entries = may_cache_entries
+
     def get_info(self, path: str) -> FileInfo:
         node = self._call("stat", self._file_system.get_node, path)
         is_directory = isinstance(node, Directory)

@@ -354,7 +354,7 @@ class Worker:
             world.counters["discarded group file"] += len(assignment.task.paths)
             remove_intermediate_files(store, assignment.task.paths)
             return TaskManifest(attempt.task_id, 0, attempt.attempt_id, "", TaskResult())
-        if record := store.read_task_record(attempt.task_id, attempt.generation):
+        if record := store.find_assigned_record(assignment, world.kernel.sleep):
             if self._is_checked(attempt):
                 self._checker.check_saved_files(attempt.job_id, record)
             return record

@@ -16,7 +16,7 @@ from unittest import mock
 import xxhash
 
 from partita.client import planning, submission
-from partita.client.errors import OutcomeUnknownError
+from partita.client.errors import ChangedJobInputError, OutcomeUnknownError
 from partita.client.job import JobClient
 from partita.client.request import JobRequest
 from partita.model.errors import JobNotFoundError, PlanningError, StorageUnavailableError, UsageError
@@ -127,7 +127,7 @@ class _User:
                 self._job_id += "x"
             raise
         except UsageError as error:
-            if "failed job whose input has changed" in str(error):
+            if isinstance(error, ChangedJobInputError):
                 self._job_id += "x"
             if "was committed earlier" in str(error):  # Its table was renamed.
                 return self._job_id

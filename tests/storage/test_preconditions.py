@@ -45,7 +45,7 @@ def test_output_that_is_exchanged_by_hand_after_its_check_is_moved_back(storage,
     commit_job(create_job(storage, "other", other_path := output_path.with_name("other")), [2])
     submit_overwrite(storage, "new", output_path, preconditions=preconditions)
     history = commit_job(JobStore(intercept_once(storage, *call, run_before(exchange_output)), "new"), [3])
-    assert history.failure_message.endswith("Run the job again." if is_update else "resume the job.")
+    assert history.failure_message.endswith("Run it again under a new job id." if is_update else "resume the job.")
     assert read_values(output_path) == [2] and list_siblings(output_path) == []
 
 

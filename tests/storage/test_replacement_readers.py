@@ -138,7 +138,7 @@ def losing_update(storage, store, output_path):
 def test_next_driver_moves_the_output_back(storage, output_path, losing_update, call):
     with pytest.raises(StorageUnavailableError):
         losing_update(intercept_once(storage, *call, fail_before(errno.EIO)))
-    assert losing_update(storage).failure_message.endswith("Run the job again.")
+    assert losing_update(storage).failure_message.endswith("Run it again under a new job id.")
     assert collect_garbage(storage, time.time() + 86400, retention_seconds=0).problems == []
     assert read_values(output_path.parent) == [2] and list_siblings(output_path) == []
 

@@ -48,7 +48,7 @@ class JobCancelledError(PartitaError):
 
 @use_parameter_names
 class Job:
-    """While one thread waits, another may call cancel."""
+    """While one thread waits, another may call cancel. A handle holds no connection between its calls."""
 
     def __init__(self, job: JobClient | JobStatus, local_run: LocalRun | None = None) -> None:
         """job is the final status if only the output has a record of the job."""
@@ -103,7 +103,8 @@ class Job:
         if self._local_run is not None:
             raise UsageError("a local job resumes when the same dataset is written again")
         if self._earlier_status is None:
-            call_unless_blocked(partial(self._require_client().resume, force, max_bad_files))
+            with contextlib.closing(self._require_client()) as client:
+                call_unless_blocked(partial(client.resume, force, max_bad_files))
 
     def close(self) -> None:
         """Stops the job's local cluster. A job on a shared cluster continues."""
@@ -122,7 +123,8 @@ class Job:
 
     def _wait_for_outcome(self, timeout_seconds: float, on_progress: Callable[[JobStatus], None]) -> JobStatus:
         if (status := self._get_known_outcome()) is None:
-            status = (self._local_run or self._require_client()).wait(on_progress, timeout_seconds=timeout_seconds)
+            with contextlib.closing(client := self._require_client()):
+                status = (self._local_run or client).wait(on_progress, timeout_seconds=timeout_seconds)
             call_unless_blocked(self.close)
         return status
 
@@ -181,6 +183,7 @@ class JobLauncher:
         if not isinstance(self._target, ClusterSize):
             result = submit_to_cluster(self._target.directory, request)
             if not (will_wait or isinstance(result, JobStatus)):
+                result.job.close()
                 result.job.check_may_detach()
             return Job(result if isinstance(result, JobStatus) else result.job)
         self._local_jobs = [job for job in self._local_jobs if not job.close_if_finished()]

@@ -93,6 +93,8 @@ class BoundScript:
     variable_files: tuple[InputFile, ...]
     variable_sources: tuple[tuple[SetupStatement, Source], ...]
     """What the client has read or listed, each with its SET VARIABLE."""
+    variable_hashes: tuple[str, ...]
+    """Of the values of those variables."""
 
 
 def bind_script(script: Script, connection: duckdb.DuckDBPyConnection, resolve: SourceResolver) -> BoundScript:
@@ -171,6 +173,7 @@ class _ScriptBinder:
             self._has_file_variable or bool(self._script_names & _UNREPEATABLE_NAMES),
             tuple(self._sources.variable_files),
             tuple(self._sources.variable_sources),
+            tuple(self._sources.variable_hashes),
         )
 
     def discover_paths(self, last_variable: SetupStatement) -> set[str]:

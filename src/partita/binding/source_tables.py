@@ -19,7 +19,7 @@ from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import copy_settings
 from partita.duckdb_adapter.variable_settings import ignore_float_bounds
 from partita.formats.registry import get_format
-from partita.ir.quoting import quote_identifier
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.functions import PythonFunction
 from partita.model.paths import is_object_url
@@ -49,6 +49,8 @@ class SourceTables:
         self.listings: list[tuple[InputFile, ...]] = []
         self.variable_files: list[InputFile] = []
         self.variable_sources: list[tuple[SetupStatement, Source]] = []
+        self.variable_hashes: list[str] = []
+        """Of the type and value of each variable that has read or listed files."""
         self._path_function_sources: list[Source] = []
         self._path_function_files: list[InputFile] = []
         self._path_function_paths: list[str] = []
@@ -93,6 +95,8 @@ class SourceTables:
         elif handle_paths(statement, paths):
             self._register_file_systems(paths)
             self._evaluate_over_files(statement, script, query, indexes)
+        if sources:
+            self.variable_hashes.append(_hash_variable(self._binder, statement.name))
         self._path_function_files.clear()
         self._path_function_paths.clear()
 
@@ -138,6 +142,12 @@ class SourceTables:
             check_refused_fields(source := sources[index])
             check_column_names(self.file_connection, source, self.listings[index], [query])
             check_variable_input(self.file_connection, source, self._list_paths(index), is_excluded)
+
+
+def _hash_variable(binder: Binder, name: str) -> str:
+    """Qualifies each function, because a macro of the script may have its name."""
+    value = f"system.main.getvariable({quote_string(name)})"
+    return repr(binder.run_statement(f"SELECT system.main.typeof({value}), system.main.md5({value}::VARCHAR)"))
 
 
 def _evaluate_variable(

@@ -43,7 +43,7 @@ def find_applied_request(storage: PosixStorage, request: JobRequest, script: Scr
     if manifest and manifest.input_record:
         paths, is_exact = _find_unrecorded_paths(storage, request, script, manifest.input_record), True
     else:
-        paths, is_exact = _compare_without_record(write, list_request_inputs(storage, request, script, ()))
+        paths, is_exact = _compare_without_record(write, list_request_inputs(storage, request, script, None))
     if paths:
         raise NewInputError(job_id, write.describe_commit(output_path), paths, is_exact)
     return status
@@ -83,7 +83,7 @@ def _find_write(storage: PosixStorage, request: JobRequest, output_path: str, jo
 def _find_unrecorded_paths(
     storage: PosixStorage, request: JobRequest, script: Script, record: InputRecord
 ) -> list[str]:
-    files = record.select_unrecorded_files(list_request_inputs(storage, request, script, record.locations))
+    files = record.select_unrecorded_files(list_request_inputs(storage, request, script, record))
     files = record.select_unrecorded_files(convert_to_entry(file, record.watermark_ns) for file in files)
     return sorted({file.path for file in files})
 

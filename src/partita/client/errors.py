@@ -39,12 +39,14 @@ class NewInputError(PartitaError):
 
 
 class ChangedJobInputError(UsageError):
-    """The request names an unfinished job, and would read other input than that job does."""
+    """The request names an unfinished job, and would read other input than that job does.
 
-    def __init__(self, job_id: str) -> None:
-        super().__init__(
-            f"job id {job_id} belongs to a failed job whose input has changed since. Choose another --job-id."
-        )
+    table_path is that of the job's output, if that table has another version than the job was planned from.
+    """
+
+    def __init__(self, job_id: str, table_path: str = "") -> None:
+        change = f"table {table_path} has received another version" if table_path else "input has changed"
+        super().__init__(f"job id {job_id} belongs to a failed job whose {change} since. Choose another --job-id.")
 
 
 class ClusterStartError(PartitaError):

@@ -226,7 +226,8 @@ class JobClient:
     ) -> None:
         """Starts the next run of a failed job, by default with the limit and the settings of the previous one.
 
-        Does nothing to a job that is running or committed. Raises EarlierReleaseError.
+        force also lets the run replace another user's output. Does nothing to a job that is running or committed.
+        Raises EarlierReleaseError.
         """
         self._check_owner("resume", force)
         self._check_driver_version()
@@ -238,9 +239,11 @@ class JobClient:
             raise UsageError(f"job {self.spec.job_id} is running with --max-bad-files {previous.max_bad_files}")
         replaced_files = self.find_replaced_files() if history.state == "failed" else previous.replaced_files
         if history.state == "failed":
-            resumption = Resumption(
-                get_user_name(), time.time(), max_bad_files, replaced_files, settings or previous.settings
-            )
+            settings = settings or previous.settings
+            if force:
+                settings = settings or RunSettings(self.spec.priority, self.spec.stall_timeout_seconds, force)
+                settings = replace(settings, force=True)
+            resumption = Resumption(get_user_name(), time.time(), max_bad_files, replaced_files, settings)
             resumption = replace(resumption, added_umask=previous.added_umask | added_umask)
             with self._report_unknown_outcome():
                 history = commit_resumption(self.store, resumption)

@@ -59,14 +59,17 @@ class LocalRun:
         if not earlier_job_ids:  # Otherwise the driver would continue a job that this run may replace.
             self._cluster.serve_storage(storage.directory, local_storage.identity)
         prepare_commit_directory(storage)
+        submit = partial(
+            submit_request, storage, request, script, local_storage.finish_commits if earlier_job_ids else None
+        )
         try:
-            submission = submit_request(storage, request, script)
+            submission = submit()
         except (ChangedJobInputError, EarlierReleaseError):
             assert request.job_id is not None
             if is_generated_job_id(request.job_id) or JobStore(storage, request.job_id).read_history().has_outcome:
                 raise
             local_storage.discard_job(request.job_id)  # It was interrupted, so no command has reported an outcome.
-            submission = submit_request(storage, request, script)
+            submission = submit()
         if isinstance(submission, JobStatus):
             remove_published_markers(storage, script.output_path)
             self.final_status = submission

@@ -19,7 +19,14 @@ from partita.duckdb_adapter.databases import borrow_database
 from partita.duckdb_adapter.reader_options import infer_reader_name
 from partita.duckdb_adapter.script import Script
 from partita.model.errors import PlanningError
-from partita.model.input_record import InputLocation, InputRecord, compute_set_digest, hash_input_file, pack_hashes
+from partita.model.input_record import (
+    InputLocation,
+    InputRecord,
+    compute_set_digest,
+    hash_excluded_directory,
+    hash_input_file,
+    pack_hashes,
+)
 from partita.model.job import JobSpec, OutputManifest, Preconditions
 from partita.model.plan import InputFile, PlannedJob, Source, TableSink
 from partita.model.version import __version__
@@ -103,18 +110,19 @@ def plan_request(
     if reads_output and manifest is not None:
         spec = replace(spec, earlier_writes={key: write.format_text() for key, write in parse_writes(manifest).items()})
     locations = dict.fromkeys(location for item in sources for location in _list_locations(item))
+    hashes.update(map(hash_excluded_directory, _find_excluded_directories(sources, job)))
     return PlannedRequest(spec, job, InputRecord(tuple(locations), pack_hashes(hashes), watermark_ns))
 
 
 def list_request_inputs(
-    storage: PosixStorage, request: JobRequest, script: Script, recorded_locations: Sequence[InputLocation]
+    storage: PosixStorage, request: JobRequest, script: Script, record: InputRecord | None
 ) -> list[InputFile]:
     """Returns the files that a new job of request would read, apart from those of its output.
 
     A committed script may no longer plan, as after its input was archived. The result then has all files that
-    recorded_locations or its readers match.
+    the locations of record or its readers match, outside the directories that the recorded job has excluded.
     """
-    locations = dict.fromkeys(recorded_locations)
+    locations = dict.fromkeys(record.locations if record else ())
     resolved_inputs = ResolvedInputs()
 
     def add_locations(function_name: str | None, paths: Sequence[str]) -> None:
@@ -137,6 +145,7 @@ def list_request_inputs(
             if call.paths and "version" not in dict(call.options):
                 add_locations(call.function_name or infer_reader_name(call.paths[0]), call.paths)
         files = list(_list_location_files(locations))
+        files = record.omit_excluded_files(files) if record else files
     with open_mount(storage, script.output_path) as location:
         manifest = None if request.settings.table else find_current_manifest(*location)
     return _omit_own_files(files, _find_own_paths(files, (), script.output_path, manifest))
@@ -205,6 +214,12 @@ def _list_read_files(job: PlannedJob) -> list[InputFile]:
     return [*itertools.chain.from_iterable(read_listings), *job.variable_files]
 
 
+def _find_excluded_directories(sources: Sequence[_ResolvedSource], job: PlannedJob) -> set[str]:
+    """Returns the key=value directories of which job reads no file."""
+    listed = {file.path.rpartition("/")[0] for item in sources for file in item.listing if "=" in file.path}
+    return listed - {file.path.rpartition("/")[0] for file in _list_read_files(job)} if listed else listed
+
+
 def _list_locations(item: _ResolvedSource) -> list[InputLocation]:
     source = item.source
     if source.table_path:
@@ -223,7 +238,7 @@ def _list_location_files(locations: Iterable[InputLocation]) -> Iterator[InputFi
             if list_versions(open_tree(path), path):
                 yield from resolve_source(connection, "delta_scan", [path], {})[1]
     for file_format, patterns in patterns_by_format.items():
-        yield from list_input_files(file_format, patterns, allows_empty_pattern=True).files
+        yield from list_input_files(file_format, patterns, allows_removed_files=True).files
 
 
 def _check_read_versions(sources: Sequence[Source], sink: TableSink) -> None:
@@ -240,7 +255,8 @@ def _build_spec(request: JobRequest, planned_job: PlannedJob) -> JobSpec:
     functions = [function.identity for function in request.functions]
     table = plan.sink.table.previous_entry_hash if isinstance(plan.sink, TableSink) else None
     # The setup statements hold settings that come from the environment, such as the time zone.
-    identity = (schemas, () if plan.pins_clock else plan.setup_statements, functions, plan.sink.umask)
+    settings = () if plan.pins_clock else plan.setup_statements
+    identity = (schemas, settings, functions, plan.sink.umask, *planned_job.variable_hashes)
     return build_job_spec(
         request.job_id or generate_job_id(),
         request.script,

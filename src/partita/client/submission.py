@@ -1,13 +1,13 @@
 """Submits a request as a new job, or continues the identical job that an earlier submission left unfinished."""
 
 import time
+from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from typing import Literal, NamedTuple
 
 import msgspec
 
-from partita.binding.front_end import has_file_variable
 from partita.client.applied_writes import (
     build_different_write_error,
     check_refresh_options,
@@ -18,7 +18,7 @@ from partita.client.discovery import ClusterConnection, connect_to_cluster
 from partita.client.errors import ChangedJobInputError, OutcomeUnknownError
 from partita.client.job import JobClient
 from partita.client.permissions import read_output_umask
-from partita.client.planning import PlannedRequest, plan_request, read_output_head
+from partita.client.planning import plan_request, read_output_head
 from partita.client.request import JobRequest
 from partita.client.watchdog import check_not_abandoned
 from partita.duckdb_adapter.script import Script, parse_script
@@ -34,6 +34,7 @@ from partita.model.errors import (
 )
 from partita.model.job import Failure, JobSpec
 from partita.model.paths import is_object_url
+from partita.model.plan import Plan, TableSink
 from partita.model.status import JobStatus
 from partita.sources.changes import ChangedInputError
 from partita.storage.commit_tickets import has_retry_permit, is_ticket_valid
@@ -81,10 +82,13 @@ def submit_to_cluster(
     return submission
 
 
-def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -> Submission | JobStatus:
+def submit_request(
+    storage: PosixStorage, request: JobRequest, script: Script, finish_commits: Callable[[], object] | None = None
+) -> Submission | JobStatus:
     """Writes the job to storage, and the caller notifies the driver.
 
     Returns the final status instead if a job that has no record in this storage directory has applied the request.
+    finish_commits is called if the request continues no job. It publishes the decided commits that no driver serves.
     """
     request.check_append_has_job_id()
     # If a job commits during planning, it may be this write, or the query may read one version and replace the next.
@@ -112,6 +116,10 @@ def submit_request(storage: PosixStorage, request: JobRequest, script: Script) -
         raise build_different_write_error(spec.job_id, spec.output_path)
     if request.job_id is None and request.may_reuse_saved_work and (job := _find_resumable_job(storage, spec)):
         return _continue_job(job, request)
+    if finish_commits:
+        finish_commits()
+        if read_output_head(storage, request, script) != head:
+            return submit_request(storage, request, script)
     try:
         check_output_path(storage, spec)
     except PlanningError:
@@ -209,16 +217,15 @@ def _repeat_named_job(job: JobClient, request: JobRequest, script: Script) -> Su
         # The fingerprint covers the umask, but the next run of a failed job can restrict its saved files.
         umask = job.store.read_plan_summary().sink.umask if state == "failed" else None
         planned = plan_request(job.storage, request, script, head="", umask=umask)
-        if not _has_same_input(job, planned, script):
-            raise ChangedJobInputError(spec.job_id)
+        if planned.spec.fingerprint != spec.fingerprint:
+            table_path = spec.output_path if _has_other_table_version(job.store.read_plan(), planned.job.plan) else ""
+            raise ChangedJobInputError(spec.job_id, table_path)
     return _continue_job(job, request)
 
 
-def _has_same_input(job: JobClient, planned: PlannedRequest, script: Script) -> bool:
-    if planned.spec.fingerprint != job.spec.fingerprint:
-        return False
-    # The files that SET VARIABLE reads are in no listing, but its value is a constant of the plan.
-    return not has_file_variable(script) or job.store.read_plan().stages == planned.job.plan.stages
+def _has_other_table_version(stored_plan: Plan, new_plan: Plan) -> bool:
+    sinks = (stored_plan.sink, new_plan.sink)
+    return len({sink.table.previous_entry_hash for sink in sinks if isinstance(sink, TableSink)}) > 1
 
 
 def _build_job_id_error(spec: JobSpec, reason: str) -> UsageError:

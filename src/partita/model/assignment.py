@@ -64,6 +64,8 @@ class Assignment(Record, frozen=True):
     job_has_functions: bool = False
     group_id: str = ""
     """Set by the worker for a subtask that commits nothing: the id of its group's attempt."""
+    is_repeated: bool = False
+    """An earlier attempt has ended, so a mount may have cached its failed lookup of the task's record."""
 
 
 ByteRange = tuple[int, int]

@@ -18,6 +18,7 @@ INTERRUPT_GRACE_SECONDS = 5.0
 """How long an interrupted call may go on before its process is ended."""
 
 _IS_RUNNING, _CALL_NUMBER, _EXPIRED_CALL_NUMBER, _FIRST_POSITION, _LAST_POSITION, _IS_PREFIX_REQUESTED = range(6)
+_READ_COUNT, _BATCH_ROW_COUNT = range(6, 8)
 _FUNCTION_OFFSET = 64
 _FUNCTION = struct.Struct("d256p")
 
@@ -43,6 +44,22 @@ class CallRecord:
     @property
     def call_count(self) -> int:
         return self._words[_CALL_NUMBER]
+
+    @property
+    def read_count(self) -> int:
+        """The reads by generators of their files, which are progress within a call."""
+        return self._words[_READ_COUNT]
+
+    @property
+    def batch_row_count(self) -> int:
+        """Of the running call of an Arrow function, and otherwise 0."""
+        return self._words[_BATCH_ROW_COUNT]
+
+    def count_read(self) -> None:
+        self._words[_READ_COUNT] += 1
+
+    def set_batch_row_count(self, row_count: int) -> None:
+        self._words[_BATCH_ROW_COUNT] = row_count
 
     @property
     def is_call_expired(self) -> bool:

@@ -18,6 +18,8 @@ POSITIONED_PREFIX = "__partita_positioned_"
 RETRIED_PREFIX = "__partita_retried_"
 """Names the variant of a cached function for the arguments that gave NULL before. Only the job's limit applies."""
 DEFAULT_MAX_ERROR_SHARE = 0.1
+FIRST_BATCH_ROW_COUNT = 4
+"""With one row, a model's squeeze() would drop the batch dimension."""
 MAX_BATCH_SIZE = 2048
 """DuckDB's vector size."""
 

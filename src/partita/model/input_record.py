@@ -24,12 +24,16 @@ class InputRecord(Record, frozen=True):
 
     locations: tuple[InputLocation, ...]
     file_hashes: bytes
-    """The hash_input_file of each file, as 8 bytes in any order."""
+    """The hash_input_file of each file and each hash_excluded_directory, as 8 bytes in any order."""
     watermark_ns: int = 0
     """Plan.watermark_ns. A file that was hashed by its entry_id is recorded only if it is not newer."""
 
     def add_files(self, files: Iterable[InputFile]) -> "InputRecord":
         return msgspec.structs.replace(self, file_hashes=self.file_hashes + pack_hashes(map(hash_input_file, files)))
+
+    def omit_excluded_files(self, files: Iterable[InputFile]) -> list[InputFile]:
+        hashes = set(array("Q", self.file_hashes))
+        return [file for file in files if hash_excluded_directory(file.path.rpartition("/")[0]) not in hashes]
 
     def select_unrecorded_files(self, files: Iterable[InputFile]) -> list[InputFile]:
         hashes = set(array("Q", self.file_hashes))
@@ -58,6 +62,11 @@ def hash_input_file(file: InputFile) -> int:
         return xxhash.xxh3_64_intdigest(_encode_key((file.path, vector.path_or_inline_dv, vector.offset)))
     version = file.planned_version or file.entry_id
     return xxhash.xxh3_64_intdigest(_encode_key((file.path, None if file.table_file or file.footer_hash else version)))
+
+
+def hash_excluded_directory(path: str) -> int:
+    """For a partition of which the job has read no file. Outputs store it, so it must not change."""
+    return xxhash.xxh3_64_intdigest(_encode_key(path))
 
 
 def pack_hashes(hashes: Iterable[int]) -> bytes:

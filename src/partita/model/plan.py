@@ -715,6 +715,8 @@ class PlannedJob(Record, frozen=True):
     """The files of each source, in DuckDB's order."""
     variable_files: tuple[InputFile, ...] = ()
     """Those that SET VARIABLE has read or listed. They are not stored with the job."""
+    variable_hashes: tuple[str, ...] = ()
+    """Of the values of the variables that have read or listed files. They enter the job's fingerprint."""
 
     def omit_key_checks(self) -> "PlannedJob":
         """Returns the job without its last sources, those with is_key_check, whose files give no rows."""

@@ -229,7 +229,7 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, st
         job = table.complete_job(job) if table else job
         for source, listing in zip(bound.sources, bound.listings, strict=True):
             job = add_key_checks(job, source, listing, context.excluding_keys)
-        return PlannedJob(job.plan, job.listings, bound.variable_files)
+        return PlannedJob(job.plan, job.listings, bound.variable_files, bound.variable_hashes)
 
 
 def _place_exchanges(root: Operator, context: PlanContext, state_policy: StatePolicy) -> Operator:

@@ -81,25 +81,31 @@ class Matches:
 
 
 def match_patterns(
-    file_format: str, patterns: Sequence[str], allows_empty_pattern: bool, output_path: str, min_entry_id_count: float
+    file_format: str,
+    patterns: Sequence[str],
+    allows_empty_pattern: bool,
+    output_path: str,
+    min_entry_id_count: float,
+    allows_removed_files: bool = False,
 ) -> Matches:
     """Lists the names once, and reads no version.
 
     output_path is that of the job. The result has entry_ids if it has at least min_entry_id_count paths.
+    allows_removed_files skips dangling links, and the absent files that a manifest names. No job may read such matches.
     """
     matches, directory = Matches(max_entry_count=len(patterns)), os.path.join(os.getcwd(), "")
-    expansions = [expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME) for pattern in patterns]
+    expansions = [expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME, allows_removed_files) for pattern in patterns]
     for expansion in expansions:
         if file_format == ANY_FORMAT:
             refuse_unpublished_files(expansion)
-            find_committed_files(expansion, file_format, read_paths=())
+            find_committed_files(expansion, file_format, (), allows_removed_files)
             matches.unchecked_globs += [dataclasses.replace(expansion, listings={})] * bool(expansion.glob)
             continue
         refuse_work_files(expansion)
-        matches.committed_by_path |= find_committed_files(expansion, file_format)
+        matches.committed_by_path |= find_committed_files(expansion, file_format, None, allows_removed_files)
         if expansion.directory is not None:
             check_directory_files(expansion.directory, file_format, expansion)
-    outputs = expand_matched_outputs(expansions, output_path)
+    outputs = expand_matched_outputs(expansions, output_path, allows_removed_files)
     for output in outputs.values():
         matches.committed_by_path |= output
     path_groups, has_directories = [], any(expansion.name_order for expansion in expansions)

@@ -116,21 +116,21 @@ def matches_directories(pattern: str, file_format: str) -> bool:
     return file_format == ANY_FORMAT and is_local_glob and not GLOB_CHARACTER.search(os.path.basename(pattern))
 
 
-def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
+def expand_path(pattern: str, file_format: str, marker_name: str, skips_dangling_links: bool = False) -> Expansion:
     """Lists a file, a glob or a directory, which stands for all files below it with an extension of file_format."""
     pattern = _FILE_URL_PREFIX.sub("", pattern)
     select_store(pattern)  # Refuses a URL of another scheme.
     pattern = os.path.expanduser(pattern)
     try:
         if GLOB_CHARACTER.search(pattern):
-            expansion = _expand_glob(pattern, marker_name, output_format=file_format)
+            expansion = _expand_glob(pattern, marker_name, skips_dangling_links, output_format=file_format)
             if expansion.paths or not stat.S_ISREG(_read_mode(pattern)):
                 return expansion
         try:
             mode = read_object_mode(pattern) if is_object_url(pattern) else os.stat(pattern).st_mode  # noqa: TID251
         except (FileNotFoundError, NotADirectoryError):
             _refuse_replaced_path(pattern)
-            _refuse_dangling_symlinks(filter(_is_link, [pattern]))
+            _refuse_dangling_symlinks(filter(_is_link, [pattern]), skips_dangling_links)
             return Expansion([], {})
         if stat.S_ISDIR(mode) and file_format == ANY_FORMAT:
             if _read_mode(os.path.join(pattern, marker_name)):
@@ -140,7 +140,7 @@ def expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
                 )
             return Expansion([], {})
         if stat.S_ISDIR(mode):
-            return _expand_directory(pattern, file_format, marker_name)
+            return _expand_directory(pattern, file_format, marker_name, skips_dangling_links)
     except FileNotFoundError as error:
         raise UnstableListingError(error.filename or pattern, "disappeared") from error
     except OSError as error:
@@ -178,7 +178,7 @@ def align_glob(glob: str, path: str) -> list[str]:
     return components
 
 
-def _expand_directory(directory: str, file_format: str, marker_name: str) -> Expansion:
+def _expand_directory(directory: str, file_format: str, marker_name: str, skips_dangling_links: bool) -> Expansion:
     if file_format == "python":
         raise PlanningError(f"{directory} is a directory: pass read_files a glob of the files in it")
 
@@ -189,14 +189,20 @@ def _expand_directory(directory: str, file_format: str, marker_name: str) -> Exp
         return [name for name in names if infer_format(name) == file_format]
 
     pattern = os.path.join(directory, RECURSIVE_COMPONENT, f"*.{file_format}")
-    expansion = _expand_glob(pattern, marker_name, filter_names)
+    expand_pattern = partial(_expand_glob, pattern, marker_name, skips_dangling_links)
+    expansion = expand_pattern(filter_names)
     if file_format == "parquet" and not expansion.paths:
-        expansion = _expand_glob(pattern, marker_name, lambda names: list(filter(_HIVE_FILE_NAME.fullmatch, names)))
+        expansion = expand_pattern(lambda names: list(filter(_HIVE_FILE_NAME.fullmatch, names)))
     return replace(expansion, directory=normalize_path(directory))
 
 
 def _expand_glob(
-    pattern: str, marker_name: str, filter_names: _NameFilter | None = None, *, output_format: str | None = None
+    pattern: str,
+    marker_name: str,
+    skips_dangling_links: bool,
+    filter_names: _NameFilter | None = None,
+    *,
+    output_format: str | None = None,
 ) -> Expansion:
     """filter_names replaces the last component of pattern. An output named like a file of output_format matches too."""
     if "\\" in pattern:
@@ -209,7 +215,9 @@ def _expand_glob(
     if file_component == RECURSIVE_COMPONENT:
         directory_components.append(RECURSIVE_COMPONENT)
     with ThreadPoolExecutor(_LISTING_THREAD_COUNT) as pool:
-        walker = _Walker(pool, file_component, filter_names or partial(fnmatch.filter, pat=file_component))
+        walker = _Walker(
+            pool, file_component, filter_names or partial(fnmatch.filter, pat=file_component), skips_dangling_links
+        )
         directories = [root]
         partition_parents: list[str] = []
         for component in directory_components:
@@ -322,9 +330,12 @@ def has_parquet_name(path: str) -> bool:
     return path.lower().endswith(".parquet")
 
 
-def _refuse_dangling_symlinks(paths: Iterable[str]) -> None:
+def _refuse_dangling_symlinks(paths: Iterable[str], skips_dangling_links: bool) -> None:
+    """A link to an output that is being replaced is refused even with skips_dangling_links."""
     for path in paths:
         _refuse_replaced_path(path)
+        if skips_dangling_links:
+            continue
         raise PlanningError(
             f"the input {path} is a symbolic link to {os.readlink(path)}, which does not exist: "  # noqa: TID251
             "restore the target or remove the link"
@@ -334,7 +345,10 @@ def _refuse_dangling_symlinks(paths: Iterable[str]) -> None:
 class _Walker:
     """Lists each directory once, many at a time. A directory is a path prefix: empty, or ending in a slash."""
 
-    def __init__(self, pool: ThreadPoolExecutor, file_component: str, filter_names: _NameFilter) -> None:
+    def __init__(
+        self, pool: ThreadPoolExecutor, file_component: str, filter_names: _NameFilter, skips_dangling_links: bool
+    ) -> None:
+        self._skips_dangling_links = skips_dangling_links
         self._pool = pool
         self._filter_names = filter_names
         self._file_component = file_component
@@ -359,7 +373,8 @@ class _Walker:
 
     def filter_file_names(self, directory: str) -> list[str]:
         entries = self.entries[directory]
-        _refuse_dangling_symlinks(directory + name for name in self._filter_names(entries.dangling_names))
+        dangling_paths = (directory + name for name in self._filter_names(entries.dangling_names))
+        _refuse_dangling_symlinks(dangling_paths, self._skips_dangling_links)
         if self._file_component == RECURSIVE_COMPONENT:
             return [name for name in entries.file_names if name not in entries.symlink_names]
         return self._filter_names(entries.file_names)
@@ -391,7 +406,7 @@ class _Walker:
             return self._revalidate_directories([f"{parent}{component}/" for parent in parents])
         directories = []
         for parent, entries in zip(parents, self.list_directories(parents), strict=True):
-            _refuse_dangling_directories(parent, entries, component)
+            _refuse_dangling_directories(parent, entries, component, self._skips_dangling_links)
             directories += [f"{parent}{name}/" for name in fnmatch.filter(entries.directory_names, component)]
         return self._revalidate_directories(directories)
 
@@ -405,7 +420,9 @@ class _Walker:
         parent, separator, name = directory[:-1].rpartition("/")
         if name:
             (entries,) = self.list_directories([parent + separator])
-            _refuse_dangling_symlinks([directory[:-1]] if name in entries.dangling_names else [])
+            _refuse_dangling_symlinks(
+                [directory[:-1]] if name in entries.dangling_names else [], self._skips_dangling_links
+            )
             if name not in entries.directory_names:
                 return
         raise UnstableListingError(directory or ".", "disappeared")
@@ -416,7 +433,7 @@ class _Walker:
             descendants += parents
             children = []
             for parent, entries in zip(parents, self.list_directories(parents), strict=True):
-                _refuse_dangling_directories(parent, entries, "*")
+                _refuse_dangling_directories(parent, entries, "*", self._skips_dangling_links)
                 children += [
                     f"{parent}{name}/" for name in entries.directory_names if name not in entries.symlink_names
                 ]
@@ -451,11 +468,13 @@ class _Walker:
         )
 
 
-def _refuse_dangling_directories(parent: str, entries: _DirectoryEntries, component: str) -> None:
+def _refuse_dangling_directories(
+    parent: str, entries: _DirectoryEntries, component: str, skips_dangling_links: bool
+) -> None:
     """A dangling link counts as a directory if its target is being replaced, or if its name has no file extension."""
     for name in fnmatch.filter(entries.dangling_names, component):
         _refuse_replaced_path(parent + name)
-        _refuse_dangling_symlinks([] if _FILE_EXTENSION.search(name) else [parent + name])
+        _refuse_dangling_symlinks([] if _FILE_EXTENSION.search(name) else [parent + name], skips_dangling_links)
 
 
 def list_matching_directories(parents: Sequence[str], component: str) -> list[str]:

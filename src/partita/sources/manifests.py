@@ -41,13 +41,16 @@ class CommittedFile:
 
 
 def find_committed_files(
-    expansion: Expansion, file_format: str, read_paths: Collection[str] | None = None
+    expansion: Expansion,
+    file_format: str,
+    read_paths: Collection[str] | None = None,
+    allows_removed_files: bool = False,
 ) -> dict[str, CommittedFile]:
     """Returns the listed files that a manifest names, by path.
 
-    Within an output's directory, the glob must list all of the manifest's files that it matches. The manifest must name
-    all of read_paths there, which default to the listed paths. Raises UnstableListingError if they differ because an
-    overwrite has committed since the listing.
+    Within an output's directory, the glob must list all of the manifest's files that it matches, unless
+    allows_removed_files. The manifest must name all of read_paths there, which default to the listed paths. Raises
+    UnstableListingError if they differ because an overwrite has committed since the listing.
     """
     if expansion.glob is None or expansion.glob.endswith(OUTPUT_MANIFEST_NAME) or not expansion.matches_files:
         return {}
@@ -72,6 +75,8 @@ def find_committed_files(
                 committed_files[path] = CommittedFile(entry, manifest.bucketing, is_placeholder, null_keys)
             elif infer_format(path) == file_format if expansion.directory else match_glob(expansion.glob, path):
                 _confirm_listing(path, is_listed=False)
+                if allows_removed_files:
+                    continue
                 raise PlanningError(
                     f"the input file {path} is missing, but {directory}{OUTPUT_MANIFEST_NAME} lists it: "
                     "restore the file or write that output again"

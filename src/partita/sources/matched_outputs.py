@@ -16,7 +16,9 @@ from partita.storage.trees import open_tree
 
 
 @translate_storage_errors()
-def expand_matched_outputs(expansions: Sequence[Expansion], own_path: str) -> dict[str, dict[str, CommittedFile]]:
+def expand_matched_outputs(
+    expansions: Sequence[Expansion], own_path: str, allows_removed_files: bool
+) -> dict[str, dict[str, CommittedFile]]:
     """Returns the files of each of the output_directories of one reader call, by path. own_path is the job's output.
 
     An output has none here if the call lists them all. Otherwise its glob may match only outputs, and the job's own
@@ -45,18 +47,19 @@ def expand_matched_outputs(expansions: Sequence[Expansion], own_path: str) -> di
             other_paths = expansion.paths if real_directory == real_own_path else other_files
             for path in (path for path in other_paths if path != directory):
                 raise _build_refusal(expansion, directory, f" and also {path}, whose rows it may repeat")
-            files = _list_output_files(directory, manifest.files[0].path).items()
+            files = _list_output_files(directory, manifest.files[0].path, allows_removed_files).items()
             outputs[directory] = {
                 path: file for path, file in files if f"{real_directory}/{os.path.basename(path)}" not in listed_paths
             }
     return outputs
 
 
-def _list_output_files(directory: str, file_name: str) -> dict[str, CommittedFile]:
+def _list_output_files(directory: str, file_name: str, allows_removed_files: bool) -> dict[str, CommittedFile]:
     """file_name is that of one of them."""
     file_format, extension = infer_format(file_name) or "parquet", file_name.partition(".")[2]
     expansion = expand_path(f"{escape_glob(directory)}/*.{extension}", file_format, OUTPUT_MANIFEST_NAME)
-    if not (files := find_committed_files(expansion, file_format)):  # The manifest has disappeared.
+    files = find_committed_files(expansion, file_format, None, allows_removed_files)
+    if not files and (expansion.paths or not allows_removed_files):  # The manifest has disappeared.
         raise UnstableListingError(directory, "was replaced")
     return {path: files[path] for path in expansion.paths}
 

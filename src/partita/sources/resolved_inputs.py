@@ -69,10 +69,17 @@ class _Names:
 
 
 class ResolvedInputs:
-    def __init__(self, output_path: str = "", clock_directory: str | None = None, may_defer: bool = False) -> None:
+    def __init__(
+        self,
+        output_path: str = "",
+        clock_directory: str | None = None,
+        may_defer: bool = False,
+        allows_removed_files: bool = False,
+    ) -> None:
         """With may_defer, a large listing leaves most versions to the tasks if it is on the same file system as
-        clock_directory, which must be writable.
+        clock_directory, which must be writable. allows_removed_files is that of match_patterns.
         """
+        self._allows_removed_files = allows_removed_files
         self._may_defer = may_defer
         self._output_path = output_path
         self._clock_directory = clock_directory
@@ -94,7 +101,7 @@ class ResolvedInputs:
 
         def list_once() -> Matches:
             min_count = thresholds.MAX_VERSIONED_FILE_COUNT + 1 if self._may_defer else math.inf
-            matches = match_patterns(*arguments, self._output_path, min_count)
+            matches = match_patterns(*arguments, self._output_path, min_count, self._allows_removed_files)
             if not has_explicit_paths:
                 self._check_globbed_paths(*arguments[:2])
             if not (any(matches.entry_ids) and self._can_defer_versions(matches)):
@@ -246,7 +253,7 @@ class ResolvedInputs:
     def _list_names(self, names: _Names) -> _Names:
         def match_again(arguments: ListingArguments) -> Matches:
             min_count = 0 if self._matches[arguments].entry_ids else math.inf
-            list_once = partial(match_patterns, *arguments, self._output_path, min_count)
+            list_once = partial(match_patterns, *arguments, self._output_path, min_count, self._allows_removed_files)
             matches = repeat_interrupted_listing(arguments[1][0], list_once)
             self._weak_paths |= matches.committed_paths
             return matches
@@ -268,9 +275,10 @@ class ResolvedInputs:
         return listed | read_metadata(sorted(paths - listed.keys()), entry_count, skips_missing=True)
 
 
-def list_input_files(file_format: str, patterns: Iterable[str], allows_empty_pattern: bool = False) -> Listing:
-    """Returns the synchronized listing of a job's only input."""
-    inputs, arguments = ResolvedInputs(), (file_format, tuple(patterns), allows_empty_pattern)
+def list_input_files(file_format: str, patterns: Iterable[str], allows_removed_files: bool = False) -> Listing:
+    """Returns the synchronized listing of a job's only input. With allows_removed_files, a pattern may match none."""
+    inputs = ResolvedInputs(allows_removed_files=allows_removed_files)
+    arguments = (file_format, tuple(patterns), allows_removed_files)
     inputs.list_files(arguments)
     inputs.synchronize()
     return inputs.list_files(arguments)

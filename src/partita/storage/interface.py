@@ -102,6 +102,9 @@ class Storage(FileTree, Protocol):
     def shares_new_entries(self) -> bool:
         """Whether a chmod or chown follows each creation, so that other users can write the entry."""
 
+    def may_hide_entries(self) -> bool:
+        """Return whether the mount may cache a failed lookup where no system call can revalidate it."""
+
     def is_writable(self, path: str) -> bool:
         """Return whether this process may create an entry in the directory."""
 

@@ -6,6 +6,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NamedTuple
 
+from partita.model.assignment import Assignment
 from partita.model.errors import CorruptRecordError, EarlierReleaseError, JobNotFoundError, StorageUnavailableError
 from partita.model.input_record import InputRecord
 from partita.model.job import (
@@ -157,6 +158,22 @@ class JobStore:
                 return commit
             sleep(delay)
         return self.commit_task(manifest)
+
+    @translate_storage_errors()
+    def find_assigned_record(self, assignment: Assignment, sleep: Callable[[float], object]) -> TaskRecord | None:
+        """Like read_task_record, but wait while the listing has a record that a cached failed lookup hides."""
+        task_id, generation = assignment.attempt.task_id, assignment.attempt.generation
+        record = self.read_task_record(task_id, generation)
+        if record or not (assignment.is_repeated and self.storage.may_hide_entries()):
+            return record
+        name = self._format_name(task_id, generation, layout.TASK_SUFFIX)
+        if name not in self.storage.list_directory(self.job_directory):
+            return None
+        for delay in _HIDDEN_RECORD_DELAYS:
+            sleep(delay)
+            if record := self.read_task_record(task_id, generation):
+                return record
+        raise StorageUnavailableError(_HIDDEN_RECORD_COMMIT.error)
 
     @translate_storage_errors()
     def read_task_record(self, task_id: str, generation: int) -> TaskRecord | None:

@@ -182,7 +182,7 @@ def check_replaceable(parent: Storage, name: str, spec: JobSpec) -> OutputManife
     elif member_names and (other_names := {n.partition("/")[0] for n in names} - {OUTPUT_MANIFEST_NAME, *member_names}):
         reason = f"it holds {min(other_names)}, which this script does not write. Move that or choose another path."
     elif spec.preconditions.commit_id not in (None, manifest.commit_id):
-        reason = f"job {manifest.job_id} has replaced the output that this job read. Run the job again."
+        reason = f"job {manifest.job_id} has replaced the output that this job read. Run it again under a new job id."
     elif not spec.force and manifest.user not in ("", spec.user):
         reason = f"it belongs to {manifest.user}. Use --force to replace it."
     else:

@@ -63,6 +63,10 @@ class PosixStorage:
     def may_cache_entries(self) -> bool:
         return is_on_network_mount(f"{self._root.directory}/")
 
+    def may_hide_entries(self) -> bool:
+        # MooseFS caches no failed lookup by default, and its master serves no other request during a listing.
+        return is_fuse_directory(self._root.directory) and not is_on_moosefs(self._root.directory)
+
     def is_writable(self, path: str) -> bool:
         # os.access also returns False for an I/O error, so a denial counts only if it recurs after a successful call.
         for _ in range(2):

@@ -45,7 +45,7 @@ from partita.storage.replacement_markers import create_markers, list_marker_comm
 from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.staged_directory import StagedDirectory
 
-_CHANGED_INPUT_REASON = "the output that this job read was removed or replaced. Run the job again."
+_CHANGED_INPUT_REASON = "the output that this job read was removed or replaced. Run it again under a new job id."
 
 
 def read_replaceable_commit_id(storage: Storage, spec: JobSpec) -> str:

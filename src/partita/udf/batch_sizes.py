@@ -2,10 +2,8 @@
 
 import math
 
-from partita.model.functions import MAX_BATCH_SIZE
+from partita.model.functions import FIRST_BATCH_ROW_COUNT, MAX_BATCH_SIZE
 
-_FIRST_ROW_COUNT = 4
-"""With one row, a model's squeeze() would drop the batch dimension."""
 _CALL_SECONDS = 4.0
 _CALL_SECONDS_WITH_BATCH_SIZE = 10.0
 """A function that states its batch size may be inefficient with fewer rows."""
@@ -21,7 +19,7 @@ class BatchSizer:
     def __init__(self, batch_size: int) -> None:
         self._max_row_count = batch_size or MAX_BATCH_SIZE
         self._max_seconds = _CALL_SECONDS_WITH_BATCH_SIZE if batch_size else _CALL_SECONDS
-        self.row_count = min(_FIRST_ROW_COUNT, self._max_row_count)
+        self.row_count = min(FIRST_BATCH_ROW_COUNT, self._max_row_count)
         self._durations: dict[int, float] = {}
         """Of the full calls, by row count."""
         self._has_returned = self._is_linear = False

@@ -247,6 +247,7 @@ class FunctionCaller:
     def _call_on_slices(self, positions: Any, arrays: Sequence[Any]) -> list[Any]:
         bounds = int(positions.min()), int(positions.max())
         try:
+            call_state.record.set_batch_row_count(len(positions))
             result = self.call_implementation(arrays, *bounds)
             call_state.returned_counts[self.function.name] += len(positions)
             if result.null_count < len(result):
@@ -254,6 +255,8 @@ class FunctionCaller:
             return [result]
         except BaseException as error:
             cause = error
+        finally:
+            call_state.record.set_batch_row_count(0)
         if len(positions) == 1:
             self._handle_failed_row(cause, bounds[0], [array[0].as_py() for array in arrays])
             return [None]

@@ -4,9 +4,14 @@ A slot that an attempt frees goes to the oldest queued assignment of the same jo
 jobs. It applies the same rule to the reports (scheduler/dispatch/queues.py), so no message announces a start.
 """
 
+from collections import OrderedDict
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from partita.model.assignment import Assignment, Attempt, QueueState
+
+_MAX_STARTED_TASK_COUNT = 10_000
 
 
 class AssignmentQueue:
@@ -16,6 +21,8 @@ class AssignmentQueue:
         """By attempt id, in the order of arrival."""
         self._running_job_ids: dict[str, str] = {}
         """By the id of each attempt that holds a slot."""
+        self._started_tasks: OrderedDict[tuple[str, str, int], None] = OrderedDict()
+        """A new driver does not know which tasks this worker has attempted for its predecessor."""
 
     def add_assignment(self, assignment: Assignment, job_slot_count: int) -> None:
         """Queues it if attempts of its job hold job_slot_count slots. If they hold fewer, a report is in flight."""
@@ -44,5 +51,11 @@ class AssignmentQueue:
         return QueueState(attempts, tuple(self._running_job_ids))
 
     def _start(self, assignment: Assignment) -> None:
-        self._running_job_ids[assignment.attempt.attempt_id] = assignment.attempt.job_id
+        attempt = assignment.attempt
+        self._running_job_ids[attempt.attempt_id] = attempt.job_id
+        if (key := (attempt.submission_id, attempt.task_id, attempt.generation)) in self._started_tasks:
+            assignment = replace(assignment, is_repeated=True)
+        self._started_tasks[key] = None
+        if len(self._started_tasks) > _MAX_STARTED_TASK_COUNT:
+            self._started_tasks.popitem(last=False)
         self._start_attempt(assignment)

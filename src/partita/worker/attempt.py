@@ -85,7 +85,7 @@ class AttemptRunner:
                 remove_intermediate_files(store, task.paths)
                 return RecordCommitted(TaskManifest(attempt.task_id, 0, attempt.attempt_id, "", TaskResult()))
             # No driver can know that a task is uncommitted, because another driver may be active too.
-            record = store.read_task_record(attempt.task_id, attempt.generation)
+            record = store.find_assigned_record(request.assignment, time.sleep)
             return RecordCommitted(record or self._execute_and_commit(store, request))
         except Exception as error:
             return FailureRaised(_describe_failure(error, store))

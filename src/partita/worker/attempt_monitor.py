@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from partita.model.assignment import Assignment, AttemptFailure, AttemptStall
 from partita.model.call_record import INTERRUPT_GRACE_SECONDS, TIMEOUT_SIGNAL
+from partita.model.functions import FIRST_BATCH_ROW_COUNT
 from partita.worker.executor_handle import ExecutorHandle
 from partita.worker.function_failures import describe_call
 
@@ -36,8 +37,9 @@ class AttemptMonitor:
         call = record.read_call()
         self._idle_seconds += min(now - self._checked_at, _MAX_CHECK_INTERVAL_SECONDS)
         self._checked_at = now
-        # Other threads may raise the progress during a call.
-        if (activity := (0 if call else progress, record.call_count, call is None)) != self._activity:
+        # Other threads may raise the progress and read files during a call, which must not extend its timeout.
+        progress = progress if call is None else 0 if call.timeout_seconds else record.read_count
+        if (activity := (progress, record.call_count, call is None)) != self._activity:
             self._activity, self._idle_seconds, self._cpu_seconds = activity, 0.0, None
             self._is_interrupted = self._is_stalled = False
         if call and call.timeout_seconds and self._idle_seconds and self._executor.is_stopped():
@@ -55,7 +57,10 @@ class AttemptMonitor:
 
     def _check_stall(self, is_in_call: bool) -> None:
         """DuckDB reports no progress during a sort or a join, so outside a function, CPU use counts as progress."""
-        report_seconds = min(_STALL_REPORT_SECONDS, self._assignment.stall_timeout_seconds / 2)
+        row_count = self._executor.call_record.batch_row_count if is_in_call else 0
+        # A larger batch has a size at which earlier calls were short.
+        factor = row_count if 0 < row_count <= FIRST_BATCH_ROW_COUNT else 1
+        report_seconds = min(_STALL_REPORT_SECONDS * factor, self._assignment.stall_timeout_seconds / 2)
         if self._idle_seconds < report_seconds / 2:
             return
         cpu_seconds = self._executor.read_cpu_seconds()

@@ -70,7 +70,8 @@ class GroupAttempt:
         elif is_commit:
             self._written_paths = []  # From now on a manifest may name them.
         attempt = replace(self.attempt, attempt_id=attempt_id, slot_count=1)
-        return replace(self._assignment, attempt=attempt, task=task, group_id="" if is_commit else group_id)
+        assignment = replace(self._assignment, is_repeated=self._assignment.is_repeated and not self._results)
+        return replace(assignment, attempt=attempt, task=task, group_id="" if is_commit else group_id)
 
     def finish_subtask(self, attempt_id: str, outcome: TaskRecord | AttemptFailure) -> None:
         """A subtask that was aborted runs again. Any record but a subtask's own holds the name of the group's task."""

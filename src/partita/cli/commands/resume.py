@@ -13,7 +13,9 @@ from partita.client.job import JobClient
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_job_arguments(parser)
-    parser.add_argument("--force", action="store_true", help="resume the job even if another user submitted it")
+    parser.add_argument(
+        "--force", action="store_true", help="resume another user's job, or replace another user's output"
+    )
     options.add_max_bad_files_option(parser, default=None)
     group = parser.add_mutually_exclusive_group()
     options.add_detach_option(group)

@@ -19,6 +19,7 @@ from partita.formats.scan_sql import ROW_INDEX_BITS, describe_row_limit
 from partita.model.errors import BadFileError, PermanentTaskError
 from partita.model.plan import POSITION_COLUMN, ROW_GROUP_ID_COLUMN, Column, Source
 from partita.model.task import FileSplit
+from partita.udf.calls import call_state
 from partita.udf.generators import FileGenerator
 
 _READ_BYTES = 1 << 20
@@ -92,4 +93,6 @@ class _InputStream(RawStream):
             self.error = self.error or error
             raise
         self._context.counters.progress_bytes += byte_count
+        if byte_count:
+            call_state.record.count_read()
         return byte_count

@@ -323,6 +323,7 @@ class Dispatcher:
             self._prefetcher.is_prefetched(task),
             bool(task.task_set.requirements.versions),
             bool(run.graph.plan.functions),
+            is_repeated=task.attempt_count > len(task.attempts),
         )
         if kind != "speculative":
             affinity.record_worker(task, worker)

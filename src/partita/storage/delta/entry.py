@@ -72,9 +72,9 @@ def _identify_vector_file(file: OutputFile, commit_id: str) -> bytes:
 
 
 def _check_deleted_rows(table_path: str, table: TableOutput, change: TableChange, max_percent: float) -> None:
-    """A rewrite compares no rows, so only the decrease of the row count is known."""
+    """A version that reuses no row may have added each of them again, so only the decrease of their count is known."""
     previous_count = table.previous_row_count
-    deleted_count = previous_count - change.row_count if table.operation == "rewrite" else change.deleted_row_count
+    deleted_count = change.deleted_row_count if change.reused_row_count else previous_count - change.row_count
     if deleted_count * 100 > max_percent * previous_count:
         raise PlanningError(
             f"the {table.operation} would delete {deleted_count:,} of the {previous_count:,} rows of {table_path} "

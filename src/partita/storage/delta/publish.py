@@ -35,8 +35,8 @@ from partita.storage.staged_directory import UNRECORDED_REASON, StagedDirectory
 from partita.storage.staging import get_private_path
 from partita.storage.trees import select_tree
 
-CONFLICT_REASON = "another writer committed it first. Run the job again."
-_REMOVAL_REASON = "the table was removed or replaced while the job ran. Run the job again."
+CONFLICT_REASON = "another writer committed it first. Run it again under a new job id."
+_REMOVAL_REASON = "the table was removed or replaced while the job ran. Run it again under a new job id."
 _TXN_RETENTION_PROPERTY = "delta.setTransactionRetentionDuration"
 _GUARD_TIME = 4_102_444_800
 """The year 2100, which MooseFS can store. A full vacuum deletes only files that are older than its retention."""
