@@ -1,6 +1,6 @@
 # With ignore_errors, a table variable in IN or BETWEEN dropped a row that DuckDB keeps
 
-**Status: fixed for `IN` and `BETWEEN`, open for equal terms. Found by** a tester of [the guard of variables](bug-variable-simplifies-csv-cast.md) (a model).
+**Status: fixed, since then by [a check of the real values](../variable-check.md). Found by** a tester of [the guard of variables](bug-variable-simplifies-csv-cast.md) (a model).
 
 **Symptom.** With a variable of 4, `WHERE getvariable('v') IN (4, a)` and `WHERE getvariable('v') NOT BETWEEN 5 AND a` lost the rows in which `a` is invalid.
 

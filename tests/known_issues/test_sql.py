@@ -62,7 +62,7 @@ def test_invalid_cast_of_a_variable_in_an_inner_join_without_a_match(tmp_path):
     run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
 
 
-@mark_known_issue("DuckDB merges a term with a variable and an equal term with a constant")
+@mark_known_issue("the plan precedes the value of the variable", raises=PermanentTaskError)
 def test_ignore_errors_keeps_a_row_if_a_variable_makes_a_term_redundant(tmp_path):
     (path := tmp_path / "input.csv").write_text("language,score\nen,2\nen,x\nde,3\n")
     setup = "CREATE TABLE codes AS SELECT 'en' AS code; SET VARIABLE code = (SELECT code FROM codes);"
@@ -71,20 +71,7 @@ def test_ignore_errors_keeps_a_row_if_a_variable_makes_a_term_redundant(tmp_path
     with duckdb.connect() as connection:
         expected_rows = connection.execute(setup + query).fetchall()
     run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    with expect_known_issue():
-        assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows
-
-
-@mark_known_issue("no sample value replaces the placeholder of a struct")
-def test_filter_by_a_struct_variable_stops_the_cast_of_a_csv_reader(tmp_path):
-    (path := tmp_path / "input.csv").write_text("id,price\n1,2.50\n")
-    setup = "CREATE TABLE limits AS SELECT 5 AS high; SET VARIABLE limits = (SELECT limits FROM limits);"
-    query = f"SELECT x FROM (SELECT id, price::INT AS x FROM '{path}') WHERE id < getvariable('limits').high"
-    with duckdb.connect() as connection:
-        expected_rows = connection.execute(setup + query).fetchall()
-    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    with expect_known_issue():
-        assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows
 
 
 @mark_known_issue("no macro can intercept a qualified call in a nested query()")
@@ -93,16 +80,3 @@ def test_qualified_setting_in_a_nested_query_of_a_macro_is_refused(tmp_path):
     query = "FROM run_query($$FROM query('FROM range(system.main.current_setting(''threads''))')$$)"
     with expect_known_issue(), pytest.raises(UnsupportedQueryError, match="a single process"):
         run_script(f"{macro} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-
-
-@mark_known_issue("the probe of one variable leaves the filter's variable a placeholder", raises=PermanentTaskError)
-def test_null_variable_is_accepted_beside_a_filter_that_stops_a_cast(tmp_path):
-    (path := tmp_path / "input.csv").write_text("id,price\n1,2.50\n")
-    setup = """CREATE TABLE limits AS SELECT 5 AS high, NULL::INT AS label;
-        SET VARIABLE high = (SELECT high FROM limits); SET VARIABLE label = (SELECT label FROM limits);"""
-    rows = f"(SELECT id, price::INT AS x FROM '{path}')"
-    query = f"SELECT x, getvariable('label') AS label FROM {rows} WHERE id < getvariable('high')"
-    with duckdb.connect() as connection:
-        expected_rows = connection.execute(setup + query).fetchall()
-    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows

@@ -112,7 +112,6 @@ def test_variable_acts_as_a_constant_beside_a_cast_of_a_csv_column(run_query, pr
     [
         "SELECT price::VARCHAR FROM '{path}' WHERE {step} > 0",
         "SELECT CASE WHEN {step} > 0 THEN price::VARCHAR END AS price FROM '{path}'",
-        "SELECT id FROM read_csv('{path}', ignore_errors = true) WHERE {step} > 0 OR price > 2",
     ],
 )
 def test_csv_reading_that_depends_on_the_value_of_a_variable_is_refused(run_query, prices_path, query):

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from partita.model.errors import PermanentTaskError, UnsupportedQueryError
+from partita.model.errors import PermanentTaskError
 from tests.support.inline import run_script
 from tests.support.oracle import assert_same_output, run_in_duckdb
 
@@ -54,6 +54,11 @@ def assert_matches_duckdb(script):
             [4, "NULL"],
             [1, 2],
         ),
+        (f"SELECT id FROM {LENIENT_PRICES} WHERE {FIRST} IN (4, quantity)", [4], [3]),
+        (f"SELECT id FROM {LENIENT_PRICES} WHERE {FIRST} NOT BETWEEN 5 AND quantity", [4], [9]),
+        (f"SELECT id FROM {LENIENT_PRICES} WHERE {FIRST} > 0 OR quantity > 2", [1], [0]),
+        (f"SELECT id FROM {LENIENT_PRICES} WHERE id = {FIRST} OR (id = 2 AND quantity > 1)", [2], [1]),
+        (f"SELECT id FROM {LENIENT_PRICES} WHERE id = {FIRST} OR (id = {SECOND} AND quantity > 1)", [2, 2], [1, 3]),
     ],
 )
 def test_value_that_changes_the_reading_fails_the_job(query, unsafe_values, safe_values):
@@ -81,6 +86,11 @@ def test_value_that_changes_the_reading_fails_the_job(query, unsafe_values, safe
         f"SELECT id FROM {LENIENT_PRICES} WHERE {FIRST} BETWEEN id AND quantity",
         f"SELECT id FROM read_csv({PRICES}, ignore_errors = true) WHERE {FIRST}::TEXT IN ('1', quantity) AND id > 0",
         f"SELECT price::INT AS x FROM {PRICES} WHERE {FIRST} IN (1, id)",
+        f"SELECT id, count(*) AS n FROM {LENIENT_PRICES} GROUP BY id HAVING {FIRST} BETWEEN 1 AND count(*)",
+        f"FROM {LENIENT_PRICES} WHERE id > 2 OR {FIRST} IN (1, quantity) OR {FIRST} IS NULL",
+        f"SELECT (id + coalesce({FIRST} - 1, 0))::INT AS x, quantity FROM {PRICES}",
+        f"SELECT price::INT * ({FIRST} + 2) AS x, '__partita_variable_99' AS y FROM {PRICES}",
+        f"SELECT x, {FIRST} AS y FROM (SELECT id, price::INT AS x FROM {PRICES}) WHERE id < {SECOND}",
     ],
 )
 def test_value_that_changes_nothing_is_accepted(query, value):
@@ -114,29 +124,23 @@ def test_variable_may_occur_twice_beside_a_cast(items):
         "quantity <> getvariable('text')",
         "list_contains(getvariable('list'), id)",
         "id::VARCHAR < getvariable('date')::VARCHAR",
+        "id < getvariable('limits').high",
+        "id < getvariable('rows')[1].high",
     ],
 )
 def test_filter_above_a_cast_is_pushed_down_as_with_a_constant(condition):
     values = {"mean": "avg(first)", "text": "'x'", "list": "[1, 3]", "date": "DATE '2020-01-01'"}
+    values |= {"limits": "{high: first}", "rows": "[{high: first}]"}
     variables = "".join(f"SET VARIABLE {name} = (SELECT {value} FROM numbers);" for name, value in values.items())
     query = f"SELECT x FROM (SELECT id, day, quantity, price::INT AS x FROM {PRICES}) WHERE {condition}"
     assert_matches_duckdb(format_script(query, 4, 1).replace("COPY", f"{variables} COPY"))
 
 
-def test_zero_is_accepted_with_too_many_variables_to_probe():
+def test_zero_is_accepted_in_many_variables():
     variables = "".join(f"SET VARIABLE v{index} = (SELECT min(n) FROM numbers);" for index in range(4))
     sums = ", ".join(f"id + getvariable('v{index}') AS sum{index}" for index in range(4))
     copy = f"COPY (SELECT id / 2 AS half, {sums} FROM {PRICES}) TO 'output' (FORMAT parquet)"
     assert_matches_duckdb(f"CREATE TABLE numbers AS FROM range(3) t(n); {variables} {copy}")
-
-
-@pytest.mark.parametrize(
-    "condition",
-    [f"{FIRST} IN (4, quantity)", f"4 IN (quantity, {FIRST})", f"{FIRST} NOT BETWEEN 5 AND quantity"],
-)
-def test_implicit_comparison_of_a_variable_and_a_constant_is_refused(condition):
-    with pytest.raises(UnsupportedQueryError, match="a condition on a variable from a table alone"):
-        run_script(format_script(f"SELECT id FROM {LENIENT_PRICES} WHERE {condition}", 4))
 
 
 def test_range_between_date_variables_stops_a_cast():
@@ -153,3 +157,24 @@ def test_guarded_variable_may_be_the_only_argument_of_a_call(call):
     assert_matches_duckdb(format_script(query, 2))
     with pytest.raises(PermanentTaskError, match="DuckDB casts or checks other columns"):
         run_script(format_script(query, "NULL").replace("'output'", "'other_output'"))
+
+
+def test_check_sees_the_definitions_and_variables_of_the_script():
+    definitions = f"""SET VARIABLE bounds = [{{'it''s': 2}}]; SET VARIABLE "no value" = NULL;
+        CREATE TEMP TABLE ids (id INT DEFAULT 2, name VARCHAR COLLATE nocase); INSERT INTO ids (name) VALUES ('a');
+        CREATE MACRO is_kept(a, b) AS true; CREATE VIEW prices AS FROM {LENIENT_PRICES};
+        CREATE VIEW kept AS SELECT id FROM query_table('prices') WHERE is_kept(id, quantity);
+        CREATE OR REPLACE MACRO is_kept(a, b) AS a = {FIRST} OR (a = getvariable('bounds')[1]['it''s'] AND b > 1);
+        COPY"""
+    query = "SELECT id, getvariable('no value')::INT AS x FROM kept FULL JOIN ids USING (id)"
+    with pytest.raises(PermanentTaskError, match="DuckDB casts or checks other columns"):
+        run_script(format_script(query, 2).replace("COPY", definitions))
+    assert_matches_duckdb(format_script(query, 3).replace("COPY", definitions))
+
+
+def test_check_sees_all_elements_of_a_list_that_a_constant_term_reads():
+    variable = "SET VARIABLE ids = (SELECT list(range) FROM numbers, range(1500)); COPY"
+    query = f"SELECT id FROM {LENIENT_PRICES} WHERE list_contains(getvariable('ids'), 1400) OR quantity > 2"
+    with pytest.raises(PermanentTaskError, match="DuckDB casts or checks other columns"):
+        run_script(format_script(query, 1).replace("COPY", variable))
+    assert_matches_duckdb(format_script(query.replace("1400", "id + 1400"), 1).replace("COPY", variable))

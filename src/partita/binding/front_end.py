@@ -54,7 +54,7 @@ from partita.duckdb_adapter.session_settings import capture_settings, copy_setti
 from partita.duckdb_adapter.tokens import tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
 from partita.duckdb_adapter.variable_casts import remove_stopped_casts
-from partita.duckdb_adapter.variable_guards import find_variable_guards
+from partita.duckdb_adapter.variable_guards import build_variable_guard
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -334,22 +334,26 @@ class _ScriptBinder:
         bound_queries = [_bind_query(q, binder, tables, cast_bounds[q], large_integers[q]) for q in queries]
         clock_values, indexes = read_clock(binder), self._tables.list_query_indexes()
         binder.run_statement("ROLLBACK")
+        bound_queries = [
+            replace(query, read_columns=find_read_columns(sql, tables, binder))
+            for sql, query in zip(queries, bound_queries, strict=True)
+        ]
         if self._variables.has_variables:
-            assume_values = self._variables.assume_values
-            bound_queries = [
-                remove_stopped_casts(sql, query, tables, binder, self._variables.assume_sample)
-                for sql, query in zip(queries, bound_queries, strict=True)
-            ]
-            bound_queries = [
-                replace(query, variable_guards=find_variable_guards(sql, query, tables, binder, assume_values))
-                for sql, query in zip(queries, bound_queries, strict=True)
-            ]
+            bound_queries = [self._guard_variables(*pair, tables) for pair in zip(queries, bound_queries, strict=True)]
         return [
             replace(
                 query, json_origins=json_origins, table_query_indexes=indexes, clock_values=clock_values, label=label
             )
             for query, label in zip(bound_queries, labels, strict=True)
         ]
+
+    def _guard_variables(self, sql: str, query: BoundQuery, sources: Mapping[str, Source]) -> BoundQuery:
+        query = remove_stopped_casts(sql, query, sources, self._binder, self._variables.assume_sample)
+        definitions = self._names.list_used_definitions([sql])
+        references = self._dependencies.list_references([sql], definitions)
+        variables = self._variables.list_variables()
+        guard = build_variable_guard(sql, query, sources, variables, definitions, references, self._binder)
+        return replace(query, variable_guard=guard)
 
 
 @contextmanager
@@ -387,7 +391,7 @@ def _bind_query(
     column_names = tuple(name for name, _ in binder.describe_query(f"FROM ({query}\n)"))
     csv_sources = {name: source for name, source in sources.items() if source.casts_text}
     casts = find_reader_casts(query, csv_sources, binder, cast_bounds)
-    return BoundQuery(plan, column_names, casts, find_read_columns(query, sources, binder), large_integer_indexes)
+    return BoundQuery(plan, column_names, casts, large_integer_indexes=large_integer_indexes)
 
 
 class SessionBinder:

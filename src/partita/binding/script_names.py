@@ -55,6 +55,10 @@ class ScriptNames:
         self._originals = {key: pair for key, pair in self._originals.items() if pair[1] in self.definitions}
         self._update_replacer()
 
+    def list_used_definitions(self, queries: Sequence[str]) -> list[SetupStatement]:
+        """Returns the version in effect of each view and macro that queries may reach, as in definitions."""
+        return self._dependencies.list_used_definitions(queries, [item for _, item in self._originals.values()])
+
     def check_uses(self, queries: Sequence[str]) -> None:
         """Refuses queries if a view or a macro would now read other files than at its definition."""
         find_references = self._dependencies.find_references

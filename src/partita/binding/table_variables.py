@@ -9,9 +9,13 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 
+from duckdb.sqltypes import DuckDBPyType
+
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import VARIABLE_PREFIX
+from partita.duckdb_adapter.bound_query import GuardedVariable
 from partita.duckdb_adapter.references import References
+from partita.duckdb_adapter.type_members import get_children
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.identifiers import fold_case
@@ -67,6 +71,9 @@ class TableVariables:
     @property
     def has_variables(self) -> bool:
         return bool(self._variables)
+
+    def list_variables(self) -> list[GuardedVariable]:
+        return [GuardedVariable(item.name, item.type, item.query_index) for item in self._variables.values()]
 
     def set_variable(self, name: str, sql_type: str, query_index: int) -> None:
         """query_index identifies the query of its value among BoundScript.table_queries."""
@@ -156,26 +163,20 @@ class TableVariables:
             )
 
     @contextmanager
-    def assume_values(self, values: Mapping[int, int | None]) -> Iterator[None]:
-        """Within the block, the variables with these query indexes are constants. No transaction may be open."""
+    def assume_sample(self, texts: Sequence[str], query_indexes: Sequence[int]) -> Iterator[None]:
+        """Within the block, the variables with these query indexes are constants. No transaction may be open.
+
+        Each scalar in a value is the first of texts that its type accepts. Without one, the variable stays unknown.
+        """
         self._binder.run_statement("BEGIN")
         try:
-            for item in (item for item in self._variables.values() if item.query_index in values):
-                value = values[item.query_index]
-                self._define_constant(item, f"TRY_CAST({'NULL' if value is None else value} AS {item.type})")
-            yield
-        finally:
-            self._binder.run_statement("ROLLBACK")
-
-    @contextmanager
-    def assume_sample(self, texts: Sequence[str], query_indexes: Sequence[int]) -> Iterator[None]:
-        """Like assume_values. Each of these variables is the first of texts that its type accepts, if there is one."""
-        with self.assume_values({}):
             for item in (item for item in self._variables.values() if item.query_index in query_indexes):
-                value = f"coalesce({', '.join(f'TRY_CAST({quote_string(text)} AS {item.type})' for text in texts)})"
+                value = _format_sample(self._binder.connection.sqltype(item.type), texts)
                 if self._binder.evaluate_expression(f"{value} IS NOT NULL"):
                     self._define_constant(item, value)
             yield
+        finally:
+            self._binder.run_statement("ROLLBACK")
 
     def _define_constant(self, variable: _Variable, value_sql: str) -> None:
         self._binder.run_statement(f"SET VARIABLE {variable.macro_name} = {value_sql}")
@@ -205,6 +206,20 @@ class TableVariables:
 
     def _define_macro(self, variable: _Variable, body: str) -> None:
         self._binder.run_statement(f"CREATE OR REPLACE MACRO {_CATALOG_NAME}.{variable.macro_name}() AS {body}")
+
+
+def _format_sample(sql_type: DuckDBPyType, texts: Sequence[str]) -> str:
+    children = {
+        name: _format_sample(child, texts) for name, child in get_children(sql_type).items() if sql_type.id != "array"
+    }
+    match sql_type.id:
+        case "struct":
+            return f"{{{', '.join(f'{quote_identifier(name)}: {value}' for name, value in children.items())}}}"
+        case "list":
+            return f"[{children['child']}]"
+        case "enum":
+            return f"system.main.enum_first(NULL::{sql_type})::{sql_type}"
+    return f"coalesce({', '.join(f'TRY_CAST({quote_string(text)} AS {sql_type})' for text in texts)})"
 
 
 def _list_argument_types(node: Any, is_in_try: bool = False) -> Iterator[object]:

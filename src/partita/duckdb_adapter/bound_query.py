@@ -13,15 +13,25 @@ from partita.model.plan import Column
 
 TableKey = tuple[str, str]
 """The catalog and the lower-case name."""
+GUARD_FUNCTION_NAME = "__partita_check_variables"
+"""Takes VariableGuard.encoded_query and the texts of the variables. Returns an error message or NULL."""
+
+
+@dataclass(frozen=True)
+class GuardedVariable:
+    name: str
+    type: str
+    query_index: int
+    text_template: str = ""
+    """SQL that converts the value, for which {0} stands, to the text that the guard receives."""
 
 
 @dataclass(frozen=True)
 class VariableGuard:
-    """The job fails if expression, which reads only variables, has one of values."""
+    """The job fails if the values of variables change how DuckDB reads a CSV file. See variable_guards.py."""
 
-    expression: bound_plan.Expression
-    variable_indexes: tuple[int, ...]
-    values: tuple[int | None, ...]
+    encoded_query: str
+    variables: tuple[GuardedVariable, ...]
 
 
 @dataclass(frozen=True)
@@ -39,7 +49,7 @@ class BoundQuery:
     """The text that each clock function returned while the query was bound."""
     label: str = ""
     """Names the statement, if the script has tables."""
-    variable_guards: tuple[VariableGuard, ...] = ()
+    variable_guard: VariableGuard | None = None
 
 
 def read_clock(binder: Binder) -> dict[str, str]:

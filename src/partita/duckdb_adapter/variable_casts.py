@@ -1,7 +1,7 @@
 """Corrects the casts of CSV readers for the difference between a variable's placeholder and a constant.
 
 A placeholder can raise an error, so DuckDB does not push a filter on it below a projection. A filter on a constant
-reaches the scan, where it stops the reader's casts.
+reaches the scan, where it stops the reader's casts. The result is a prediction, which variable_guards.py checks.
 """
 
 import re
@@ -20,7 +20,7 @@ from partita.model.errors import PlanningError
 from partita.model.plan import Source
 
 _SAMPLES = (
-    ("3", "[3]", "true", "04:05:06", "00000000-0000-0000-0000-000000000003"),
+    ("3", "{3=3}", "true", "04:05:06", "00000000-0000-0000-0000-000000000003"),
     ("1901-02-03", "-43"),
     ("2101-02-03", "1000003", "109"),
 )

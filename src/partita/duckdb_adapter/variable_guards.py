@@ -1,197 +1,202 @@
-"""Finds the values of a job's variables for which DuckDB would read a CSV file differently than the plan does.
+"""Checks that DuckDB reads CSV files as planned, once the job has computed the variables of a query.
 
-DuckDB folds a variable like a constant. It removes x + 0 and x * 1, which can leave a cast for the reader to apply to
-the text. It replaces an operator on NULL, which can remove a column from a scan with ignore_errors.
+DuckDB folds a variable like a constant, so its value can decide which casts a reader applies to the text, and which
+columns ignore_errors checks. The plan assumes one outcome. A task lets DuckDB optimize the query with the real values.
 """
 
+import base64
 import re
 import sys
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import AbstractContextManager
-from itertools import product
-from math import prod
-from typing import Any, NamedTuple
+import zlib
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import replace
+from typing import Any
 
-from partita.duckdb_adapter import bound_plan as bound
+import msgspec
+
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import VARIABLE_PREFIX
-from partita.duckdb_adapter.bound_query import BoundQuery, VariableGuard
+from partita.duckdb_adapter.bound_query import BoundQuery, GuardedVariable, VariableGuard
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, walk_plan
-from partita.duckdb_adapter.csv_casts import (
-    TABLE_ONLY_OPTIMIZERS,
-    calls_volatile_function,
-    contains_column_cast,
-    find_reader_casts,
-    is_constant_variable,
-)
+from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS, ReaderCast, find_reader_casts, is_constant_variable
 from partita.duckdb_adapter.csv_read_columns import find_read_columns
+from partita.duckdb_adapter.references import References
+from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.types import Json
+from partita.ir.quoting import quote_identifier, quote_string
 from partita.ir.types import INTEGER_TYPES
 from partita.model.errors import PlanningError
+from partita.model.identifiers import fold_case
 from partita.model.plan import Source
 
-Assumption = Callable[[Mapping[int, int | None]], AbstractContextManager[None]]
-"""Gives variables constant values, by the indexes of their table queries."""
-_SIMPLIFIED_VALUES = {"+": (0,), "-": (0,), "*": (0, 1), "//": (0, 1)}
 _INTEGER_NAMES = frozenset(map(str, INTEGER_TYPES))
-_VARIABLE_NAME = re.compile(rf"{VARIABLE_PREFIX}(\d+)")
-_MAX_PROBE_COUNT = 64
+_MAX_ELEMENT_COUNT = 1000
+_ADVICE = "Store the file's rows in a table first, or state the column's type in the reader instead of a cast."
 
 
-class _Operand(NamedTuple):
-    """A maximal expression of variables and constants."""
+class _Reading(msgspec.Struct, frozen=True):
+    """How one scan treats the columns whose values or rows depend on it."""
 
-    expression: Json
-    variable_indexes: tuple[int, ...]
-    values: tuple[int | None, ...]
-    """Those for which DuckDB simplifies its parent."""
-    is_variable: bool
-    """It has one of these values only if its variable has."""
+    casts: dict[str, str]
+    checked_names: tuple[str, ...]
 
 
-def find_variable_guards(
-    sql: str, query: BoundQuery, sources: Mapping[str, Source], binder: Binder, assume_values: Assumption
-) -> tuple[VariableGuard, ...]:
-    """query is the binding of sql. DuckDB optimizes sql again for each value that could change its plan."""
-    sources = {name: source for name, source in sources.items() if source.casts_text or source.skips_invalid_rows}
-    if not sources:
-        return ()
-    (plan,) = binder.serialize_plan(sql)["plans"]
-    scanned_sources = [sources[name] for name in _list_scans(plan, sources).values()]
-    select_lists = _list_select_lists(plan)
-    has_cast = contains_column_cast(select_lists) or any(_may_be_column_cast(x) for xs in select_lists for x in xs)
-    if not any(source.skips_invalid_rows or has_cast for source in scanned_sources):
-        return ()
-
-    def changes_reads(values: Mapping[int, int | None]) -> bool:
-        with assume_values(values):
-            return not _has_equal_reads(sql, query, sources, binder)
-
-    def may_get_cast_list(values: Mapping[int, int | None]) -> bool:
-        with assume_values(values):
-            return _may_get_cast_list(sql, binder)
-
-    operands = list(_list_operands(plan))
-    # A NULL can prune the item that keeps a list from consisting of casts.
-    null_values = [{i: None} for i in {index for item in operands for index in item.variable_indexes}]
-    may_cast = has_cast and any(map(may_get_cast_list, [{}, *null_values]))
-    unsafe_values = _find_unsafe_values(operands, changes_reads, may_cast)
-    # No probe can tell which value of its variables makes another expression 0 or 1.
-    cast_operands = list(_list_operands(select_lists)) if may_cast else []
-    guards = {}
-    for item in operands:
-        if item.is_variable:
-            values = tuple(value for value in item.values if (*item.variable_indexes, value) in unsafe_values)
-        else:
-            found_values = {value for index, value in unsafe_values if index in item.variable_indexes}
-            is_number_unsafe = item in cast_operands or bool(found_values - {None})
-            values = tuple(value for value in item.values if (found_values if value is None else is_number_unsafe))
-        if values:
-            expression: Any = bound.decode_node(item.expression, bound.Expression)  # type: ignore[arg-type]
-            guards[str(item)] = VariableGuard(expression, item.variable_indexes, values)
-    return tuple(guards.values())
+class _GuardedQuery(msgspec.Struct, frozen=True):
+    sql: str
+    variables: tuple[GuardedVariable, ...]
+    client_variables: tuple[tuple[str, str, str | None], ...]
+    """The name, type and text of each."""
+    catalog_statements: tuple[str, ...]
+    sources: dict[str, Source]
+    readings: dict[int, _Reading]
+    """By the table index of the scan."""
 
 
-def _find_unsafe_values(
-    operands: list[_Operand], changes_reads: Callable[[Mapping[int, int | None]], bool], may_cast: bool
-) -> set[tuple[int, int | None]]:
-    """Returns a variable and its value from each combination for which changes_reads is true."""
-    candidates: dict[int, dict[int | None, None]] = {}
-    for item in operands:
-        for index in item.variable_indexes:
-            candidates.setdefault(index, {}).update(dict.fromkeys(item.values))
-    choices = [[(index, value) for value in values] for index, values in candidates.items()]
-    if prod(len(pairs) + 1 for pairs in choices) > _MAX_PROBE_COUNT:
-        return {pair for pairs in choices for pair in pairs if may_cast or pair[1] is None}
-    unsafe_values: set[tuple[int, int | None]] = set()
-    combinations = ([pair for pair in pairs if pair] for pairs in product(*([None, *pairs] for pairs in choices)))
-    for pairs in sorted(filter(None, combinations), key=len):
-        if unsafe_values.isdisjoint(pairs) and changes_reads(dict(pairs)):
-            unsafe_values.add(pairs[0])
-    return unsafe_values
+def build_variable_guard(
+    sql: str,
+    query: BoundQuery,
+    sources: Mapping[str, Source],
+    variables: Sequence[GuardedVariable],
+    definitions: Sequence[SetupStatement],
+    references: Sequence[References],
+    binder: Binder,
+) -> VariableGuard | None:
+    """query is the binding of sql. definitions are the views and macros that it may use, and references cover all."""
+    variables = tuple(item for item in variables if any(user.may_read_variable(item.name) for user in references))
+    if not variables or not any(source.casts_text for source in sources.values()):
+        return None
+    scans = _list_scans(plan := binder.serialize_plan(sql)["plans"][0])
+    sources = {name: _remove_statistics(sources[name]) for name in scans.values() if name in sources}
+    if not (sources := {name: source for name, source in sources.items() if source.casts_text}):
+        return None
+    table_names = {*map(fold_case, scans.values()), *(name for item in references for name in item.table_names)}
+    tables = binder.run_statement(
+        "SELECT table_name, sql FROM system.duckdb_tables() WHERE database_name IN ('memory', 'temp') ORDER BY ALL"
+    )
+    statements = (*(text for name, text in tables if fold_case(name) in table_names), *(d.sql for d in definitions))
+    readings = _describe_readings(scans, sources, query.reader_casts, query.read_columns)
+    client_variables = _list_client_variables(variables, references, binder)
+    folded_names = set(_list_folded_placeholders(plan))
+    variables = tuple(replace(item, text_template=_format_text_template(item, folded_names)) for item in variables)
+    guarded = _GuardedQuery(sql, variables, client_variables, statements, sources, readings)
+    content = zlib.compress(msgspec.json.encode(guarded))
+    return VariableGuard(base64.b64encode(content).decode(), variables)
 
 
-def _has_equal_reads(sql: str, query: BoundQuery, sources: Mapping[str, Source], binder: Binder) -> bool:
-    """Ignores a scan that DuckDB removes, because it returns no row."""
-    csv_sources = {name: source for name, source in sources.items() if source.casts_text}
+def find_changed_reading(encoded_query: str, texts: Sequence[str | None], binder: Binder) -> str | None:
+    """Returns an error message if the values in texts change a scan. binder has the job's settings and functions."""
+    query = msgspec.json.decode(zlib.decompress(base64.b64decode(encoded_query)), type=_GuardedQuery)
+    values = [(item.name, item.type, text) for item, text in zip(query.variables, texts, strict=True)]
+    subject = f"for the value of the variable {' or '.join(item.name for item in query.variables)} from a table"
     try:
-        casts = find_reader_casts(sql, csv_sources, binder, CastBounds(0, sys.maxsize))
-        if any(query.read_columns.get(i) != names for i, names in find_read_columns(sql, sources, binder).items()):
-            return False
-        changed_indexes = {
-            i for i in {*casts, *query.reader_casts} if casts.get(i, {}) != query.reader_casts.get(i, {})
-        }
-        return not changed_indexes or changed_indexes.isdisjoint(
-            _list_scans(binder.optimize_query(sql, (*TABLE_ONLY_OPTIMIZERS, "cte_inlining")), sources)
+        for name, sql_type, text in (*query.client_variables, *values):
+            value = f"{'NULL' if text is None else quote_string(text)}::{_choose_text_type(sql_type)}"
+            binder.run_statement(f"SET VARIABLE {quote_identifier(name)} = CAST({value} AS {sql_type})")
+        _create_catalog_entries(query.catalog_statements, binder)
+        scans = _list_scans(binder.serialize_plan(query.sql)["plans"][0])
+        casts = find_reader_casts(query.sql, query.sources, binder, CastBounds(0, sys.maxsize))
+        readings = _describe_readings(scans, query.sources, casts, find_read_columns(query.sql, query.sources, binder))
+        if readings == query.readings:
+            return None
+        # A scan that DuckDB removes contributes no row.
+        kept_scans = _list_scans(binder.optimize_query(query.sql, (*TABLE_ONLY_OPTIMIZERS, "cte_inlining")))
+    except PlanningError as error:
+        return f"{subject}, Partita cannot tell how DuckDB reads a CSV file ({error}). {_ADVICE}"
+    for index in kept_scans.keys() & readings.keys():
+        if readings[index] != query.readings.get(index):
+            return (
+                f"{subject}, DuckDB casts or checks other columns of {query.sources[scans[index]].description} "
+                f"than Partita planned before the job ran. {_ADVICE}"
+            )
+    return None
+
+
+def _remove_statistics(source: Source) -> Source:
+    """The guard is part of a stage's SQL, which should not change with the files."""
+    options = {name: value for name, value in source.options.items() if name == "ignore_errors"}
+    names = source.generated_column_names
+    return Source(source.format, source.description, options, source.columns, 0, 0, 0, {}, generated_column_names=names)
+
+
+def _choose_text_type(sql_type: str) -> str:
+    """A VARCHAR omits the member or type that such a value holds."""
+    return "JSON" if re.search(r"\bUNION\(|\bVARIANT\b", sql_type) else "VARCHAR"
+
+
+def _format_text_template(variable: GuardedVariable, folded_names: Collection[str]) -> str:
+    """A plan with a million elements takes 25 s to check. Only an expression of constants can tell long lists apart."""
+    is_cut = variable.type.endswith("[]") and f"{VARIABLE_PREFIX}{variable.query_index}" not in folded_names
+    value = f"{{0}}[:{_MAX_ELEMENT_COUNT}]" if is_cut else "{0}"
+    return f"CAST({value} AS {_choose_text_type(variable.type)})"
+
+
+def _list_folded_placeholders(node: Any) -> Iterator[str]:
+    """Yields the names of the placeholders in scalar calls that read no column. Casts do not count as calls."""
+    match node:
+        case {"type": "OPERATOR_CAST", "return_type": {"id": "BIT"}} if is_constant_variable(node):
+            return
+        case {"type": "OPERATOR_CAST"} | {"expression_class": "BOUND_AGGREGATE" | "BOUND_WINDOW" | "BOUND_UNNEST"}:
+            pass
+        case {"expression_class": _} if is_constant_variable(node):
+            yield from re.findall(rf"{VARIABLE_PREFIX}\d+", str(node))
+            return
+    for child in node.values() if isinstance(node, dict) else node if isinstance(node, list) else ():
+        yield from _list_folded_placeholders(child)
+
+
+def _list_client_variables(
+    job_variables: Sequence[GuardedVariable], references: Sequence[References], binder: Binder
+) -> tuple[tuple[str, str, str | None], ...]:
+    job_names = {fold_case(item.name) for item in job_variables}
+    rows = binder.run_statement("SELECT name, type FROM system.duckdb_variables() ORDER BY ALL")
+    return tuple(
+        (
+            name,
+            sql_type,
+            binder.evaluate_expression(f"system.main.getvariable({quote_string(name)})::{_choose_text_type(sql_type)}"),
         )
-    except PlanningError:
-        return False
-
-
-def _may_get_cast_list(sql: str, binder: Binder) -> bool:
-    """Whether the removal of x + 0 and x * 1 can leave a select list of only casts and columns, as a reader needs."""
-    try:
-        plan = binder.optimize_query(sql, TABLE_ONLY_OPTIMIZERS)
-    except PlanningError:
-        return True
-    return any(
-        any(map(_may_be_column_cast, items))
-        and all(_simplify_item(item)["type"] in ("BOUND_REF", "OPERATOR_CAST") for item in items)
-        for items in _list_select_lists(plan)
+        for name, sql_type in rows
+        if fold_case(name) not in job_names and any(item.may_read_variable(name) for item in references)
     )
 
 
-def _may_be_column_cast(item: Json) -> bool:
-    item = _simplify_item(item)
-    if item["type"] != "OPERATOR_CAST":
-        return False
-    return _simplify_item(item["children"][0])["type"] == "BOUND_REF" or _may_be_column_cast(item["children"][0])
+def _create_catalog_entries(statements: Sequence[str], binder: Binder) -> None:
+    """An entry can depend on one that a later statement has replaced. One that never binds is unused or fails later."""
+    failed_statements = []
+    for statement in statements:
+        try:
+            binder.run_statement(statement)
+        except PlanningError:
+            failed_statements.append(statement)
+    if 0 < len(failed_statements) < len(statements):
+        _create_catalog_entries(failed_statements, binder)
 
 
-def _simplify_item(item: Json) -> Json:
-    """Removes the outer integer operators that have an operand of variables."""
-    match item:
-        case {"qname": {"path": [*_, name]}, "return_type": {"id": type_name}, "children": [left, right]} if (
-            name in _SIMPLIFIED_VALUES and type_name in _INTEGER_NAMES
-        ):
-            if is_constant_variable(left) != is_constant_variable(right):
-                return _simplify_item(right if is_constant_variable(left) else left)
-    return item
-
-
-def _list_select_lists(plan: Json) -> list[list[Json]]:
-    return [node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
-
-
-def _list_scans(plan: Json, sources: Mapping[str, Source]) -> dict[int, str]:
-    """Returns the names of sources by the table indexes of their scans."""
+def _list_scans(plan: Json) -> dict[int, str]:
+    """Returns the names of the tables by the table indexes of their scans."""
     scans = (node for node in walk_plan(plan) if node["type"] == "LOGICAL_GET")
-    names = {scan["table_index"]: (scan.get("function_data") or {}).get("table", "") for scan in scans}
-    return {index: name for index, name in names.items() if name in sources}
+    return {scan["table_index"]: (scan.get("function_data") or {}).get("table", "") for scan in scans}
 
 
-def _list_operands(node: Any, simplified_values: tuple[int, ...] = ()) -> Iterator[_Operand]:
-    match node:
-        case list():
-            for child in node:
-                yield from _list_operands(child, simplified_values)
-        case {"expression_class": "BOUND_AGGREGATE" | "BOUND_WINDOW" | "BOUND_UNNEST"}:  # Never folded to a constant.
-            yield from _list_operands(list(node.values()))
-        case {"expression_class": _} if is_constant_variable(node) and not calls_volatile_function(node):
-            indexes = tuple(dict.fromkeys(map(int, _VARIABLE_NAME.findall(str(node)))))
-            yield _Operand(node, indexes, (None, *simplified_values), _is_variable(node, bool(simplified_values)))
-        case {"qname": {"path": [*_, name]}, "return_type": {"id": type_name}, "children": children} if (
-            name in _SIMPLIFIED_VALUES and type_name in _INTEGER_NAMES
-        ):
-            yield from _list_operands(children, _SIMPLIFIED_VALUES[name])
-        case dict():
-            yield from _list_operands(list(node.values()))
+def _describe_readings(
+    scans: Mapping[int, str],
+    sources: Mapping[str, Source],
+    casts: Mapping[int, Mapping[int, ReaderCast]],
+    read_columns: Mapping[int, Collection[str]],
+) -> dict[int, _Reading]:
+    return {
+        index: _describe_reading(sources[name], casts.get(index, {}), read_columns.get(index, ()))
+        for index, name in scans.items()
+        if name in sources
+    }
 
 
-def _is_variable(node: Json, must_be_integer: bool) -> bool:
-    """Whether node is a placeholder under casts. The innermost of those has the type BIT."""
-    if node["type"] != "OPERATOR_CAST" or node["function_data"]["try_cast"]:
-        return False
-    if (type_name := node["return_type"]["id"]) == "BIT":
-        return True
-    return (type_name in _INTEGER_NAMES or not must_be_integer) and _is_variable(node["children"][0], must_be_integer)
+def _describe_reading(source: Source, casts: Mapping[int, ReaderCast], read_names: Collection[str]) -> _Reading:
+    """Omits what changes no row: the check of a VARCHAR, a cast of a generated column, and one between integers."""
+    texts = {}
+    for index, cast in casts.items():
+        column = source.columns[index]
+        is_exact = cast.keyword == "CAST" and {column.type, str(cast.type)} <= _INTEGER_NAMES
+        if column.name not in source.generated_column_names and (source.skips_invalid_rows or not is_exact):
+            texts[column.name] = f"{cast.keyword} {cast.type}"
+    return _Reading(texts, tuple(c.name for c in source.columns if c.name in read_names and c.type != "VARCHAR"))

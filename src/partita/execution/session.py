@@ -20,6 +20,7 @@ from partita.execution.context import TaskContext
 from partita.execution.exchange.reader import TailCache
 from partita.execution.spill import translate_spill_errors
 from partita.execution.spill_file_system import SPILL_DIRECTORY_URL, SpillFileSystem
+from partita.execution.variable_guard import register_variable_guard
 from partita.formats.csv.pieces import PieceFileSystem
 from partita.formats.json.gzip_files import GzipFileSystem
 from partita.model.functions import PythonFunction
@@ -50,6 +51,7 @@ class Session:
         for statement in plan.setup_statements if plan.functions else ():
             self._database.execute(statement)  # A function's arguments keep the time zone of its registration.
         register_variant_check(self._database, plan.functions)
+        register_variable_guard(self._database, plan, context.job_directory)
         self._function_names: set[str] = set()
         self.tail_cache = TailCache()
         self.get_checked_kinds = functools.lru_cache(lambda job_directory, stage_index: set[Hashable]())

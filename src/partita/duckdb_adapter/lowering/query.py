@@ -23,7 +23,7 @@ from partita.duckdb_adapter.lowering.output_order import apply_order_guarantee
 from partita.duckdb_adapter.lowering.reader_casts import apply_reader_casts
 from partita.duckdb_adapter.lowering.recursion import lower_recursive_cte, lower_recursive_reference
 from partita.duckdb_adapter.lowering.relation import Relation, select_columns
-from partita.duckdb_adapter.lowering.variables import add_variable_guards, join_condition_variables
+from partita.duckdb_adapter.lowering.variables import add_variable_guard, join_condition_variables
 from partita.duckdb_adapter.randomness import RANDOM_FUNCTIONS
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
 from partita.duckdb_adapter.types import read_type
@@ -118,7 +118,8 @@ def _lower_statement(
 ) -> Relation:
     reader.clock_values, shared_ids = query.clock_values, set(context.shared)
     with name_statement(query.label):
-        tables = add_variable_guards(tables, query.variable_guards, reader, context)
+        if query.variable_guard:
+            tables = add_variable_guard(tables, query.variable_guard, set(_list_table_query_indexes(query)), context)
         relation = _Lowering(query, tables, reader, context, is_table).lower(query.plan)
     if is_table:
         relation = _mark_table(relation, context)

@@ -3,15 +3,17 @@
 An operand such as b.id + getvariable('step') then reads one input, so it can be a join key.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
+from functools import reduce
 
-from partita.duckdb_adapter.bound_expressions import COMPARISON_OPERATORS, ExpressionReader, refuse_construct
-from partita.duckdb_adapter.bound_query import VariableGuard
+from partita.duckdb_adapter.bound_expressions import COMPARISON_OPERATORS, refuse_construct
+from partita.duckdb_adapter.bound_query import GUARD_FUNCTION_NAME, VariableGuard
 from partita.duckdb_adapter.function_properties import can_fail, is_volatile
 from partita.duckdb_adapter.lowering.relation import Relation
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
+    NULL,
     TRUE,
     Attribute,
     Call,
@@ -20,6 +22,7 @@ from partita.ir.expressions import (
     build_case,
     build_cast,
     build_formula,
+    build_null_test,
     build_string,
     build_total_predicate,
     contains_python_call,
@@ -28,36 +31,35 @@ from partita.ir.expressions import (
     substitute_attributes,
 )
 from partita.ir.operators import Filter, Join, Operator, Project, filter_operator
-from partita.ir.sharing import make_repeatable
-from partita.ir.types import BOOLEAN, ScalarType
-
-_GUARD_MESSAGE = (
-    "a variable from a table, or an expression of such variables, is {value}. For that value DuckDB casts or checks "
-    "other columns of a CSV file, which Partita cannot plan before the job runs. Store the file's rows in a table "
-    "first, or state the column's type in the reader instead of a cast."
-)
+from partita.ir.sharing import make_repeatable, share_operator
+from partita.ir.types import BOOLEAN, VARCHAR, ListType, ScalarType
 
 
-def add_variable_guards(
-    tables: Mapping[int, Relation], guards: Sequence[VariableGuard], reader: ExpressionReader, context: PlanContext
+def add_variable_guard(
+    tables: Mapping[int, Relation], guard: VariableGuard, used_indexes: Collection[int], context: PlanContext
 ) -> dict[int, Relation]:
-    """Returns tables with each guard in the query of its first variable, so that it also applies to an empty scan."""
-    result = dict(tables)
-    for guard in guards:
-        first_index, *other_indexes = guard.variable_indexes
-        rows, attributes = result[first_index].operator, result[first_index].attributes
-        reader.variables = {first_index: attributes[0]}
-        for index in other_indexes:
-            result[index] = replace(result[index], operator=make_repeatable(result[index].operator, context))
-            other = result[index].copy(context)
-            rows, reader.variables[index] = Join(rows, other.operator, "inner"), other.attributes[0]
-        expression = reader.read_scalar(guard.expression, ())
-        for value in ("NULL" if value is None else str(value) for value in guard.values):
-            is_other = build_total_predicate(build_formula(f"{{0}} IS DISTINCT FROM {value}", [expression], BOOLEAN))
-            error = build_call("error", [build_string(_GUARD_MESSAGE.format(value=value))], ScalarType.NULL)
-            rows = Filter(rows, (build_case([(is_other, TRUE)], build_cast(error, BOOLEAN)),))
-        result[first_index] = replace(result[first_index], operator=Project(rows, attributes, {}))
-    return result
+    """Returns tables with guard in the variables at used_indexes. It is shared, so it also precedes an empty scan."""
+    indexes = [item.query_index for item in guard.variables if item.query_index in used_indexes]
+    if not (values := {index: tables[index].copy(context) for index in indexes}):
+        return dict(tables)
+    # The planner only binds and samples the call. Each task defines the function.
+    context.engine.run_statement(f"CREATE OR REPLACE TEMP MACRO {GUARD_FUNCTION_NAME}(query, texts) AS NULL::VARCHAR")
+    texts = [
+        build_formula(item.text_template, values[item.query_index].attributes, VARCHAR)
+        if item.query_index in values
+        else build_cast(NULL, VARCHAR)
+        for item in guard.variables
+    ]
+    arguments = build_string(guard.encoded_query), build_call("list_value", texts, ListType(VARCHAR))
+    rows = reduce(lambda left, right: Join(left, right, "inner"), (value.operator for value in values.values()))
+    rows, message = context.define_attribute(rows, "message", build_call(GUARD_FUNCTION_NAME, arguments, VARCHAR))
+    error = build_cast(build_call("error", [message], ScalarType.NULL), BOOLEAN)
+    rows = Filter(rows, (build_case([(build_null_test(message, is_null=True), TRUE)], error),))
+    checked = share_operator(Project(rows, tuple(value.attributes[0] for value in values.values()), {}), context)
+    return {
+        **tables,
+        **{i: Relation(Project(checked, item.attributes, {}), item.columns) for i, item in values.items()},
+    }
 
 
 def join_condition_variables(operator: Operator, values: dict[Attribute, Relation], context: PlanContext) -> Operator:
