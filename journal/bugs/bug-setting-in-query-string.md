@@ -14,7 +14,9 @@ under a macro that hides the other settings (`binding/setting_reads.py`). A call
 checked in each syntax tree that the replacement of readers visits, which includes computed strings. Only the binder computes the string that a macro with parameters passes to `query()`,
 and a second tester got the planner's thread count from `range()` in such a string. So a macro also hides `query`, and removes the catalog from the calls in its argument.
 DuckDB rejects a nested `query()` under that macro, which at first hid even plain calls there; such a query is bound again without it.
-A qualified call in a macro's string remains unseen in a nested or qualified `query()` (`tests/known_issues/test_sql.py`).
+A qualified call in a macro's string then remained unseen in a nested or qualified `query()`. What the macros cannot intercept is now refused: a nested
+`query()` beside a macro that calls `query()`, and `system.query()` in a macro with parameters. Replacing the built-in instead failed, because DuckDB
+registers no function under an existing name.
 
 A script's own macro named `current_setting` also replaced the job's time zone by its result. The planner's calls now name the catalog.
 

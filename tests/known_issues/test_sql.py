@@ -1,16 +1,15 @@
 """Open bugs of the planner and the executor."""
 
 import duckdb
-import pytest
 from deltalake import DeltaTable
 
 from partita.client.request import JobRequest
-from partita.model.errors import PermanentTaskError, UnsupportedQueryError
+from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from tests.support.in_process_cluster import InProcessCluster
 from tests.support.inline import run_script
-from tests.support.known_issues import expect_known_issue, mark_known_issue
+from tests.support.known_issues import mark_known_issue
 from tests.support.oracle import assert_matches_duckdb
 
 
@@ -72,11 +71,3 @@ def test_ignore_errors_keeps_a_row_if_a_variable_makes_a_term_redundant(tmp_path
         expected_rows = connection.execute(setup + query).fetchall()
     run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows
-
-
-@mark_known_issue("no macro can intercept a qualified call in a nested query()")
-def test_qualified_setting_in_a_nested_query_of_a_macro_is_refused(tmp_path):
-    macro = "CREATE MACRO run_query(sql) AS TABLE FROM query(sql);"
-    query = "FROM run_query($$FROM query('FROM range(system.main.current_setting(''threads''))')$$)"
-    with expect_known_issue(), pytest.raises(UnsupportedQueryError, match="a single process"):
-        run_script(f"{macro} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")

@@ -6,7 +6,7 @@ import duckdb
 import pytest
 
 from partita.duckdb_adapter.script import parse_script
-from partita.model.errors import PlanningError
+from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.settings import JobSettings
 from partita.planner.planner import plan_job
 from tests.planner.tables import scale_sources
@@ -328,3 +328,18 @@ def test_column_named_like_a_sort_key_counts_for_the_limit_of_one_task(monkeypat
     scale_sources(monkeypatch, lambda _: 10**8)
     duckdb.execute("COPY (SELECT id AS row_number FROM 'pages.parquet') TO 'named.parquet'")
     assert_refused(PAGES, "SELECT list(row_number ORDER BY row_number) FROM 'named.parquet'", "may exceed 512 MiB")
+
+
+@pytest.mark.parametrize(
+    ("function", "text"),
+    [
+        ("query", "FROM query('FROM range(system.main.current_setting(''threads''))')"),
+        ("query", "FROM system.query('FROM range(system.' || 'current_setting(''threads''))')"),
+        ("query", "FROM range(system/* comment */.main.current_setting('threads'))"),
+        ("system.main.query", "FROM range(system.main.current_setting('threads'))"),
+    ],
+)
+def test_setting_that_a_macro_hides_in_query_is_refused(tmp_path, function, text):
+    macro = f"CREATE MACRO run_query(sql) AS TABLE FROM {function}(sql);"
+    with pytest.raises(UnsupportedQueryError, match="a single process"):
+        run_script(f"{macro} COPY (FROM run_query($${text}$$)) TO '{tmp_path}/output' (FORMAT parquet)")

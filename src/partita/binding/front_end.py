@@ -248,7 +248,9 @@ class _ScriptBinder:
 
     def _check_setting_reads(self, queries: Sequence[str]) -> None:
         for query in () if self._script_names.isdisjoint(("current_setting", "query")) else queries:
-            check_setting_reads(query, self._binder)
+            macros = (item for item in self._names.list_used_definitions([query]) if item.kind == "macro")
+            has_query_macro = any("query" in self._dependencies.find_references(m).table_function_names for m in macros)
+            check_setting_reads(query, self._binder, has_query_macro)
 
     def _create_table(self, call: ReaderCall) -> str:
         return self._sources.create_table(self._path_origins.mark_explicit_paths(call, self._names.definitions))

@@ -11,7 +11,7 @@ from partita.duckdb_adapter.macro_overloads import MacroOverload, split_overload
 from partita.duckdb_adapter.query_edits import QueryEdits
 from partita.duckdb_adapter.reader_calls import ReaderCall, evaluate_reader_call, quote_identifiers, split_argument
 from partita.duckdb_adapter.reader_options import infer_reader_name
-from partita.duckdb_adapter.references import check_system_setting_call
+from partita.duckdb_adapter.references import check_system_query_call, check_system_setting_call
 from partita.duckdb_adapter.script import SetupStatement
 from partita.duckdb_adapter.types import Json
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, check_virtual_columns
@@ -98,6 +98,8 @@ class ReaderReplacer:
             self._calls.append((function, call, self.is_in_definition))
             return self._build_reference(node, edits, call, function["function_name"])
         name = fold_case(node["function"]["function_name"]) if node.get("type") == "TABLE_FUNCTION" else ""
+        if name and self.parameter_names:
+            check_system_query_call(node["function"])
         if name in self.path_function_names:
             return self._replace_table(node, edits, self._format_listed_call(name, node), name)
         if name in self.query_function_names and (sql := self._expand_query_call(name, node["function"], table_names)):

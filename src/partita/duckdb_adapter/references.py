@@ -7,6 +7,7 @@ from typing import Any
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.session_settings import check_readable_setting
 from partita.duckdb_adapter.types import Json
+from partita.model.errors import UnsupportedQueryError
 from partita.model.identifiers import fold_case
 
 DYNAMIC_QUERY_NAMES = frozenset({"query", "query_table"})
@@ -89,6 +90,20 @@ def check_system_setting_call(node: Json) -> None:
     """No macro can intercept a call that names the catalog system, and the plan omits one in LIMIT or range()."""
     if "function_name" in node and _get_function_name(node) == "current_setting" and _names_system_catalog(node):
         check_readable_setting(_get_name_argument(node) or "a computed name")
+
+
+def check_system_query_call(call: Json) -> None:
+    """call is that of a table function within a macro with parameters."""
+    if _get_function_name(call) == "query" and _names_system_catalog(call):
+        raise refuse_hidden_query("system.query() in a macro with parameters")
+
+
+def refuse_hidden_query(construct: str) -> UnsupportedQueryError:
+    return UnsupportedQueryError(
+        construct,
+        "Partita cannot check whether its SQL reads a setting of a single process",
+        "call query() without a catalog, and not within another query()",
+    )
 
 
 def _names_system_catalog(call: Json) -> bool:
