@@ -40,7 +40,10 @@ class PlanContext:
     """By shared subplan: an attribute that differs between any two of its rows, unless it has been pruned."""
     notes: list[str] = field(default_factory=list)
     """Optimizer decisions that explain prints."""
-    row_count_cache: dict[Operator, float] = field(default_factory=dict)
+    row_count_cache: dict[tuple[object, Operator], float] = field(default_factory=dict)
+    """The estimates and bounds, by the function that computes them."""
+    traced_origins: dict[tuple[Operator, bool], tuple[Attribute, ...]] = field(default_factory=dict)
+    """By shared subplan that positions.py has extended, and by whether they are unique: the attributes of its origin."""
     sampled_selectivities: dict[Expression, float] = field(default_factory=dict)
     costly_keys: set[Attribute] = field(default_factory=set)
     """Carrying these values through one more exchange costs less than computing them again."""
@@ -53,6 +56,8 @@ class PlanContext:
     """The job reads and leaves the results of cached functions."""
     ignores_filters: bool = False
     """Estimates assume that no filter or join removes a row."""
+    bounds_state: bool = False
+    """The plan is a fallback, in which aggregates, windows and recursions have their partitioned forms."""
     reserved_ids: set[int] = field(default_factory=set)
     """Ids with which an attribute's SQL name could equal the name of a source or output column."""
     _last_id: int = 0
@@ -68,10 +73,12 @@ class PlanContext:
             self._last_id += 1
         return self._last_id
 
+    def copy_state(self) -> "PlanContext":
+        """Returns a context for a second plan of the same operators."""
+        return replace(self, **{name: copy(value) for name, value in vars(self).items() if name != "engine"})
+
     def copy_without_filters(self) -> "PlanContext":
-        """Returns a context for a second plan of the same operators, with ignores_filters."""
-        copies = {name: copy(value) for name, value in vars(self).items() if name != "engine"}
-        return replace(replace(self, **copies), row_count_cache={}, ignores_filters=True)
+        return replace(self.copy_state(), row_count_cache={}, ignores_filters=True)
 
     def copy_attribute(self, attribute: Attribute) -> Attribute:
         """Returns an attribute with a new id and the same name, type and estimates."""

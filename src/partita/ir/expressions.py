@@ -63,6 +63,13 @@ class Call:
     label: str = field(default="", compare=False)
     """See statements.py."""
 
+    def __hash__(self) -> int:
+        return self._hash
+
+    @cached_property
+    def _hash(self) -> int:
+        return hash((self.name, self.arguments, self.type, self.fragments, self.is_python))
+
     @cached_property
     def attributes(self) -> frozenset[Attribute]:
         return frozenset(find_attributes(*self.arguments))
@@ -186,10 +193,11 @@ def format_list(items: Iterable[Expression | SortKey]) -> str:
 
 
 def walk_expression(expression: Expression) -> Iterator[Expression]:
-    yield expression
-    if isinstance(expression, Call):
-        for argument in expression.arguments:
-            yield from walk_expression(argument)
+    pending = [expression]
+    while pending:  # Nested generators would pass each node through all its ancestors.
+        yield (expression := pending.pop())
+        if isinstance(expression, Call):
+            pending += reversed(expression.arguments)
 
 
 def contains_python_call(expression: Expression) -> bool:

@@ -34,6 +34,10 @@ class Operator:
     def attributes(self) -> tuple[Attribute, ...]:
         raise NotImplementedError
 
+    @cached_property
+    def attribute_set(self) -> frozenset[Attribute]:
+        return frozenset(self.attributes)
+
     @property
     def operands(self) -> tuple[Expression, ...]:
         return ()

@@ -1,6 +1,6 @@
 """Attributes that tell where each row comes from, and that every attempt of a task computes alike."""
 
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 from partita.ir import operators as op
 from partita.ir.context import Definitions, PlanContext
@@ -17,6 +17,7 @@ from partita.ir.expressions import (
 )
 from partita.ir.recursion import Recursion, RecursiveScan
 from partita.ir.sharing import read_shared_attribute
+from partita.ir.stack import call_with_free_stack
 from partita.ir.types import BIGINT, UBIGINT, UHUGEINT, ListType, is_nested
 from partita.ir.uniqueness import is_lookup_join, is_reverse_lookup_join
 from partita.model.plan import POSITION_COLUMN
@@ -90,8 +91,6 @@ def add_digest(
 class _OriginTracer:
     context: PlanContext
     must_be_unique: bool
-    _shared_origins: dict[int, tuple[Attribute, ...]] = field(default_factory=dict)
-    """A chain of n tables that are each read twice has 2^n paths."""
 
     def trace_origin(self, operator: op.Operator) -> _Origin:
         match operator:
@@ -176,11 +175,13 @@ class _OriginTracer:
         return operator, ()
 
     def _trace_shared_scan(self, scan: op.SharedScan) -> _Origin:
-        shared, origins = self.context.shared, self._shared_origins
-        if scan.shared_id not in origins:
-            shared[scan.shared_id], origins[scan.shared_id] = self.trace_origin(shared[scan.shared_id])
+        """Extends each subplan once, because n tables may have 2^n paths, and n readers that trace them."""
+        shared, origins = self.context.shared, self.context.traced_origins
+        if (shared[scan.shared_id], self.must_be_unique) not in origins:
+            shared[scan.shared_id], attributes = call_with_free_stack(self.trace_origin, shared[scan.shared_id])
+            origins[shared[scan.shared_id], self.must_be_unique] = attributes
         outputs = []
-        for origin in origins[scan.shared_id]:
+        for origin in origins[shared[scan.shared_id], self.must_be_unique]:
             scan, output = read_shared_attribute(scan, origin, self.context)
             outputs.append(output)
         return scan, tuple(outputs)

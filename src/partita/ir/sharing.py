@@ -115,16 +115,17 @@ def list_open_recursion_ids(operator: Operator, context: PlanContext) -> set[int
 
 def list_shared_ids(root: Operator, context: PlanContext) -> list[int]:
     """Returns the subplans that root reads, each after those that it reads itself."""
-    shared_ids: list[int] = []
-
-    def visit(operator: Operator) -> None:
-        for node in walk_operators(operator):
-            if isinstance(node, SharedScan) and node.shared_id not in shared_ids:
-                visit(context.shared[node.shared_id])
-                shared_ids.append(node.shared_id)
-
-    visit(root)
-    return shared_ids
+    shared_ids: dict[int, None] = {}
+    pending: list[tuple[int | None, Iterator[Operator]]] = [(None, walk_operators(root))]
+    while pending:
+        shared_id, nodes = pending[-1]
+        if scan := next((n for n in nodes if isinstance(n, SharedScan) and n.shared_id not in shared_ids), None):
+            pending.append((scan.shared_id, walk_operators(context.shared[scan.shared_id])))
+        else:
+            pending.pop()
+            if shared_id is not None:
+                shared_ids[shared_id] = None
+    return list(shared_ids)
 
 
 @contextmanager

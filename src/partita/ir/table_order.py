@@ -37,6 +37,7 @@ from partita.ir.expressions import (
 from partita.ir.positions import add_digest, add_ordinal, add_row_id, add_source_order
 from partita.ir.recursion import Recursion
 from partita.ir.sharing import has_free_domain, list_open_recursion_ids, read_shared_attribute, walk_plan
+from partita.ir.stack import call_with_free_stack
 from partita.ir.types import BIGINT, BLOB
 from partita.ir.uniqueness import is_lookup_join, is_reverse_lookup_join
 from partita.model import thresholds
@@ -96,7 +97,7 @@ def remove_table_marks(root: op.Operator, context: PlanContext) -> op.Operator:
 def _has_file_order(operator: op.Operator, context: PlanContext) -> bool:
     match operator:
         case op.SharedScan():
-            return _has_file_order(context.shared[operator.shared_id], context)
+            return call_with_free_stack(_has_file_order, context.shared[operator.shared_id], context)
         case op.Project() | op.Filter() | op.Unnest() | op.Window() | op.TopK() | op.Join(is_existence_test=True):
             return _has_file_order(operator.children[0], context)
     return isinstance(operator, op.Scan | op.Constant)
@@ -173,7 +174,7 @@ def _order_child(
 def _order_shared_scan(
     scan: op.SharedScan, add_order: Callable[[op.Operator, PlanContext], _OrderedRows], context: PlanContext
 ) -> _OrderedRows:
-    context.shared[scan.shared_id], origins = add_order(context.shared[scan.shared_id], context)
+    context.shared[scan.shared_id], origins = call_with_free_stack(add_order, context.shared[scan.shared_id], context)
     orders = []
     for key in origins:
         scan, output = read_shared_attribute(scan, key.attribute, context)

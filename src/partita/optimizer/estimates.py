@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from datetime import date
-from functools import cache
+from functools import wraps
 
 from partita.ir.context import PlanContext
 from partita.ir.expressions import (
@@ -36,6 +36,7 @@ from partita.ir.operators import (
     walk_operators,
 )
 from partita.ir.recursion import Iteration, Recursion, RecursiveScan
+from partita.ir.stack import call_with_free_stack
 from partita.ir.types import BOOLEAN, DATE, INTERVAL, SMALLINT, TINYINT, USMALLINT, UTINYINT, DataType, ScalarType
 from partita.ir.uniqueness import is_lookup_join, split_equality
 from partita.ir.widths import ELEMENTS_PER_LIST, MIN_ELEMENT_WIDTH
@@ -56,22 +57,22 @@ _YEAR_COUNT = 10_000
 """Dates are assumed to have four-digit years."""
 _PERIODS_PER_YEAR = {"'year'": 1, "'quarter'": 4, "'month'": 12, "'week'": 53, "'day'": 366}
 _DATE_PART_COUNTS = {"year": _YEAR_COUNT, "quarter": 4, "month": 12, "week": 53, "day": 31, "dayofweek": 7, "hour": 24}
-_RowCounter = Callable[[Operator], float]
+_RowCounter = Callable[[Operator, PlanContext], float]
 
 
-def _visit_inputs_once(
-    count_rows: Callable[[Operator, PlanContext, _RowCounter], float],
-) -> Callable[[Operator, PlanContext], float]:
-    """Memoizes a recursion within each call, because a chain of n tables that are each read twice has 2^n paths."""
+def _cache_row_counts(count_rows: _RowCounter) -> _RowCounter:
+    """Memoizes count_rows in the context. Rules ask for each operator of a plan, and n tables may have 2^n paths."""
 
-    def count_root_rows(root: Operator, context: PlanContext) -> float:
-        @cache
-        def count_input_rows(operator: Operator) -> float:
-            return min(count_rows(operator, context, count_input_rows), _MAX_ROW_COUNT)
+    @wraps(count_rows)
+    def get_row_count(operator: Operator, context: PlanContext) -> float:
+        key = count_rows, operator
+        if key not in context.row_count_cache:
+            is_shared = isinstance(operator, SharedScan)
+            count = call_with_free_stack(count_rows, operator, context) if is_shared else count_rows(operator, context)
+            context.row_count_cache[key] = min(count, _MAX_ROW_COUNT)
+        return context.row_count_cache[key]
 
-        return count_input_rows(root)
-
-    return count_root_rows
+    return get_row_count
 
 
 def estimate_width(attributes: Iterable[Attribute]) -> float:
@@ -83,10 +84,9 @@ def estimate_bytes(operator: Operator, context: PlanContext) -> float:
     return estimate_row_count(operator, context) * estimate_width(operator.attributes)
 
 
+@_cache_row_counts
 def estimate_row_count(operator: Operator, context: PlanContext) -> float:
-    if operator not in context.row_count_cache:
-        context.row_count_cache[operator] = min(max(1.0, _compute_row_count(operator, context)), _MAX_ROW_COUNT)
-    return context.row_count_cache[operator]
+    return max(1.0, _compute_row_count(operator, context))
 
 
 def estimate_group_count(keys: Iterable[Attribute], row_count: float) -> float:
@@ -217,7 +217,7 @@ def _estimate_join(join: Join, context: PlanContext) -> float:
     left_count, right_count = estimate_row_count(join.left, context), estimate_row_count(join.right, context)
     if join.kind in ("mark", "anti") or join.asof_condition:
         return left_count
-    left, right = set(join.left.attributes), set(join.right.attributes)
+    left, right = join.left.attribute_set, join.right.attribute_set
     pairs: list[tuple[Expression, Expression]] = [(key.left, key.right) for key in join.keys]
     selectivity = 1.0
     for condition in join.conditions:
@@ -235,13 +235,13 @@ def _estimate_join(join: Join, context: PlanContext) -> float:
     return max(inner_count, left_count if join.kind != "inner" else 0, right_count if join.kind == "full" else 0)
 
 
-@_visit_inputs_once
-def _count_largest_source_rows(operator: Operator, context: PlanContext, count_input_rows: _RowCounter) -> float:
+@_cache_row_counts
+def _count_largest_source_rows(operator: Operator, context: PlanContext) -> float:
     if isinstance(operator, SharedScan):
-        return count_input_rows(context.shared[operator.shared_id])
+        return _count_largest_source_rows(context.shared[operator.shared_id], context)
     if not operator.children or isinstance(operator, UnionAll):
         return estimate_row_count(operator, context)
-    return max(count_input_rows(child) for child in operator.children)
+    return max(_count_largest_source_rows(child, context) for child in operator.children)
 
 
 def estimate_unfiltered_bytes(operator: Operator, context: PlanContext) -> float:
@@ -249,22 +249,22 @@ def estimate_unfiltered_bytes(operator: Operator, context: PlanContext) -> float
     return _count_unfiltered_rows(operator, context) * estimate_width(operator.attributes)
 
 
-@_visit_inputs_once
-def _count_unfiltered_rows(operator: Operator, context: PlanContext, count_input_rows: _RowCounter) -> float:
+@_cache_row_counts
+def _count_unfiltered_rows(operator: Operator, context: PlanContext) -> float:
     match operator:
         case Iteration() | RecursiveScan(key_indexes=[_, *_]):
             return _UNKNOWN_ROW_COUNT
         case SharedScan():
-            return count_input_rows(context.shared[operator.shared_id])
+            return _count_unfiltered_rows(context.shared[operator.shared_id], context)
         case Join(kind="semi" | "anti" | "mark"):
-            return count_input_rows(operator.left)
+            return _count_unfiltered_rows(operator.left, context)
         case Unnest():
-            return count_input_rows(operator.child) * _bound_element_count(operator)
+            return _count_unfiltered_rows(operator.child, context) * _bound_element_count(operator)
         case Aggregate() | TopK():
-            row_count = count_input_rows(operator.child)
+            row_count = _count_unfiltered_rows(operator.child, context)
             rows_per_group = operator.count if isinstance(operator, TopK) else 1
             return min(row_count, estimate_group_count(operator.keys, row_count) * rows_per_group)
-    child_counts = (count_input_rows(child) for child in operator.children)
+    child_counts = (_count_unfiltered_rows(child, context) for child in operator.children)
     return max([estimate_row_count(operator, context), *child_counts])
 
 
@@ -273,34 +273,34 @@ def is_provably_small(operator: Operator, context: PlanContext) -> bool:
     return bound_row_count(operator, context) * estimate_width(operator.attributes) <= SMALL_RELATION_BYTES
 
 
-@_visit_inputs_once
-def bound_row_count(operator: Operator, context: PlanContext, count_input_rows: _RowCounter) -> float:
+@_cache_row_counts
+def bound_row_count(operator: Operator, context: PlanContext) -> float:
     """The result of a recursion over small inputs counts as small."""
     match operator:
         case Iteration() | RecursiveScan(key_indexes=[_, *_]):
             return _UNKNOWN_ROW_COUNT
         case SharedScan():
-            return count_input_rows(context.shared[operator.shared_id])
+            return bound_row_count(context.shared[operator.shared_id], context)
         case Aggregate(is_partial=False):
             group_count = math.prod(_bound_value_count(key, operator.child) + 1 for key in operator.keys)
-            return min(group_count, max(1, count_input_rows(operator.child)))
+            return min(group_count, max(1, bound_row_count(operator.child, context)))
         case UnionAll():
-            return sum(count_input_rows(branch) for branch in operator.branches)
+            return sum(bound_row_count(branch, context) for branch in operator.branches)
         case Join(is_fetch=True):
-            return count_input_rows(operator.right)
+            return bound_row_count(operator.right, context)
         case Join():
-            left, right = (count_input_rows(child) for child in operator.children)
+            left, right = (bound_row_count(child, context) for child in operator.children)
             if operator.is_existence_test or operator.asof_condition:
                 return left
             return (left if is_lookup_join(operator) else left * max(1, right)) + (
                 right if operator.kind == "full" else 0
             )
         case TopK(keys=(), is_partial=False):
-            return min(operator.count, count_input_rows(operator.child))
+            return min(operator.count, bound_row_count(operator.child, context))
         case Unnest():
-            return count_input_rows(operator.child) * _bound_element_count(operator)
+            return bound_row_count(operator.child, context) * _bound_element_count(operator)
         case Unary():
-            return count_input_rows(operator.child)
+            return bound_row_count(operator.child, context)
     return estimate_row_count(operator, context)
 
 

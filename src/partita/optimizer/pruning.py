@@ -1,5 +1,6 @@
 """Removes every attribute that nothing reads, so that scans and exchanges carry only what is needed."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import TypeVar
@@ -31,14 +32,20 @@ Value = TypeVar("Value")
 
 def prune_plan(root: Operator, context: PlanContext) -> Operator:
     """Prunes root and the shared subplans, which keep what any of their readers needs."""
-    root = prune_attributes(root, set())
-    readers = [node for node in walk_operators(root) if isinstance(node, SharedScan)]
+    required: dict[int, set[Attribute]] = defaultdict(set)
+
+    def prune_subplan(subplan: Operator, attributes: set[Attribute]) -> Operator:
+        subplan = prune_attributes(subplan, attributes)
+        for node in walk_operators(subplan):
+            if isinstance(node, SharedScan):
+                required[node.shared_id].update(node.origins)
+        return subplan
+
+    root = prune_subplan(root, set())
     for shared_id in reversed(list_shared_ids(root, context)):
-        required = {origin for reader in readers if reader.shared_id == shared_id for origin in reader.origins}
         if isinstance(shuffle := context.shared[shared_id], Shuffle):
-            required.update(shuffle.keys)
-        context.shared[shared_id] = prune_attributes(context.shared[shared_id], required)
-        readers += [node for node in walk_operators(context.shared[shared_id]) if isinstance(node, SharedScan)]
+            required[shared_id].update(shuffle.keys)
+        context.shared[shared_id] = prune_subplan(context.shared[shared_id], required[shared_id])
     return root
 
 

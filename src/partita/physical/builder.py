@@ -47,6 +47,7 @@ from partita.ir.recursion import (
     list_routing_keys,
 )
 from partita.ir.sharing import walk_plan
+from partita.ir.stack import call_with_free_stack
 from partita.ir.statements import list_labels
 from partita.ir.types import ScalarType, contains_type, get_fixed_width
 from partita.model.errors import UnsupportedQueryError
@@ -414,9 +415,8 @@ class StageBuilder:
             values = {output: origin.sql for output, origin in zip(operator.outputs, operator.origins, strict=True)}
             operator = self.context.shared[operator.shared_id]
         assert isinstance(operator, Shuffle)
-        exchange_input = ExchangeInput(
-            relation, self._add_exchange(operator), is_broadcast, is_divisible and not is_broadcast
-        )
+        index = call_with_free_stack(self._add_exchange, operator)
+        exchange_input = ExchangeInput(relation, index, is_broadcast, is_divisible and not is_broadcast)
         return exchange_input, Select(values, relation)
 
     def _build_source_input(self, operator: Scan | Fetch, relation: str, attributes: Sequence[Attribute]) -> StageInput:
@@ -426,7 +426,7 @@ class StageBuilder:
         names = tuple(dict.fromkeys(attribute.name for attribute in attributes))
         if isinstance(operator, Fetch):
             assert isinstance(operator.child, Shuffle)
-            index = self._add_exchange(operator.child)
+            index = call_with_free_stack(self._add_exchange, operator.child)
             if is_sparse := any(isinstance(node, Difference) for node in walk_plan(operator, self.context)):
                 row_group_count = round(operator.source.file_count * operator.source.row_groups_per_file)
                 self._count_positions(index, max(_ROW_GROUP_MARGIN * row_group_count, _BUCKET_COUNTS[1]))

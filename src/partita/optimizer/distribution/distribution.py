@@ -80,10 +80,11 @@ def derive_distribution(operator: Operator, context: PlanContext) -> Distributio
         case Join():
             return _derive_join_distribution(operator, context)
     assert isinstance(operator, Project | Filter | Unnest | Aggregate | Window | TopK | Fetch | Tee | Output)
+    provided = derive_distribution(operator.child, context)
+    if not provided.hash_keys and not provided.range_key:
+        return provided
     definitions = operator.definitions if isinstance(operator, Project) else {}
-    return _rename_keys(
-        derive_distribution(operator.child, context), {a: definitions.get(a, a) for a in operator.attributes}
-    )
+    return _rename_keys(provided, {a: definitions.get(a, a) for a in operator.attributes})
 
 
 def _derive_union_distribution(union: UnionAll, context: PlanContext) -> Distribution:
@@ -96,12 +97,12 @@ def _derive_union_distribution(union: UnionAll, context: PlanContext) -> Distrib
 
 
 def _derive_join_distribution(join: Join, context: PlanContext) -> Distribution:
-    left, right = (derive_distribution(child, context) for child in join.children)
+    left = derive_distribution(join.left, context)
     if join.kind == "full":
         return SINGLE if left.is_single else ARBITRARY
     if join.kind != "inner":
         return left
-    provided = right if left.is_single else left
+    provided = derive_distribution(join.right, context) if left.is_single else left
     hash_keys = tuple(
         members.union(*({key.left, key.right} for key in join.keys if members & {key.left, key.right}))
         for members in provided.hash_keys

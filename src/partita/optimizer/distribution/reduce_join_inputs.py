@@ -17,6 +17,7 @@ from partita.ir.operators import (
     transform_bottom_up,
 )
 from partita.ir.sharing import copy_operator, share_operator
+from partita.ir.stack import call_with_free_stack
 from partita.model import thresholds
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.distribution.exchanges import should_broadcast
@@ -92,7 +93,7 @@ def _filters_groups(operator: Operator, context: PlanContext) -> bool:
         case Filter(child=Aggregate()):
             return True
         case SharedScan():
-            return _filters_groups(context.shared[operator.shared_id], context)
+            return call_with_free_stack(_filters_groups, context.shared[operator.shared_id], context)
         case Filter() | Project() | Shuffle() | Join(kind="inner" | "semi"):
             return any(_filters_groups(child, context) for child in operator.children)
     return False

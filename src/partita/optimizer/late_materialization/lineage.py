@@ -37,6 +37,7 @@ from partita.ir.sharing import (
     read_shared_attribute,
     share_operator,
 )
+from partita.ir.stack import call_with_free_stack
 from partita.ir.types import INTEGER, ScalarType, contains_type
 from partita.ir.uniqueness import is_unique
 from partita.ir.widths import estimate_input_width
@@ -163,7 +164,7 @@ class _Tracer:
             for child in list_row_inputs(operator)
             if (lineage := self.trace_operator(child, used | find_attributes(*operator.operands)))
         ]
-        return max(lineages, key=lambda item: estimate_width(item.derived & {*operator.attributes}), default=None)
+        return max(lineages, key=lambda item: estimate_width(item.derived & operator.attribute_set), default=None)
 
     def _creates_wide_value(self, operator: Operator) -> bool:
         """Whether operator, or an operator before it without an exchange in between, gives it a new wide attribute."""
@@ -261,7 +262,9 @@ class _Tracer:
         if scan.shared_id in self.untraceable_ids:
             return None
         origins = dict(zip(scan.outputs, scan.origins, strict=True))
-        if not (lineage := self._trace_renamed(self.context.shared[scan.shared_id], origins, used)):
+        if not (
+            lineage := call_with_free_stack(self._trace_renamed, self.context.shared[scan.shared_id], origins, used)
+        ):
             self.untraceable_ids.add(scan.shared_id)
             return None
         self.context.shared[scan.shared_id] = lineage.operator

@@ -2,11 +2,11 @@
 
 import math
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import partial
 from itertools import takewhile
 
 from partita.ir.context import PlanContext
+from partita.ir.expressions import walk_expression
 from partita.ir.operators import Filter, Join, Operator, Output, Project, SharedScan, walk_operators
 from partita.ir.sharing import replace_in_plan, walk_plan
 from partita.ir.uniqueness import is_unique
@@ -29,6 +29,10 @@ _MAX_STACKED_FILTER_COUNT = 3
 """Each alternative rewrites the whole plan, so one for every filter of a long chain would take quadratic time."""
 _MAX_COSTED_OPERATOR_COUNT = 25_000
 """The search ends once its alternatives total this many operators, which take about 3 s (journal/stored-text.md)."""
+_MAX_TRACED_OPERATOR_COUNT = 4 * _MAX_COSTED_OPERATOR_COUNT
+"""Likewise for the cheaper attempts that give no alternative."""
+_NODES_PER_OPERATOR = 25
+"""In these totals, a plan counts as at least one operator for this many attributes and expression nodes."""
 _MAX_EXHAUSTIVE_OPERATOR_COUNT = 50
 _LOOKAHEAD_COUNT = 4
 """In a larger plan, a round ends this many alternatives after its best one, and the next round continues from there."""
@@ -72,20 +76,24 @@ def _choose_plan(current: Alternative, context: PlanContext) -> Alternative:
 
 
 def _add_fetches(plan: Alternative, context: PlanContext) -> Alternative:
-    remaining_count, start_index = _MAX_COSTED_OPERATOR_COUNT, 0
+    remaining_count, start_index, attempt_count = _MAX_COSTED_OPERATOR_COUNT, 0, 0
     while remaining_count > 0:
         operators = list(enumerate(walk_plan(plan.adopt(context), context)))
         is_forced = context.settings.late_materialization == "on" and not plan.has_fetch
         best, best_cost, end_count = plan, math.inf if is_forced else plan.cost.total, 0
         start_index = start_index if len(operators) > _MAX_EXHAUSTIVE_OPERATOR_COUNT else 0
+        plan_size = max(len(operators), sum(_count_nodes(operator) for _, operator in operators) // _NODES_PER_OPERATOR)
         for index, operator in operators[start_index:] + operators[:start_index]:
             for alternative in _generate_alternatives(operator, plan.root, context):
-                remaining_count -= len(operators)
+                if alternative is None:
+                    attempt_count += 1
+                    continue
+                remaining_count -= plan_size
                 if alternative.cost.total < best_cost:
                     best, best_cost, start_index = alternative, alternative.cost.total, index
                     if len(operators) > _MAX_EXHAUSTIVE_OPERATOR_COUNT:
-                        end_count = max(0, remaining_count - _LOOKAHEAD_COUNT * len(operators))
-            if remaining_count <= end_count:
+                        end_count = max(0, remaining_count - _LOOKAHEAD_COUNT * plan_size)
+            if remaining_count <= end_count or attempt_count * plan_size > _MAX_TRACED_OPERATOR_COUNT:
                 break
         if best is plan:
             break
@@ -93,7 +101,12 @@ def _add_fetches(plan: Alternative, context: PlanContext) -> Alternative:
     return plan
 
 
-def _generate_alternatives(operator: Operator, root: Operator, context: PlanContext) -> Iterator[Alternative]:
+def _count_nodes(operator: Operator) -> int:
+    return len(operator.attributes) + sum(1 for value in operator.operands for _ in walk_expression(value))
+
+
+def _generate_alternatives(operator: Operator, root: Operator, context: PlanContext) -> Iterator[Alternative | None]:
+    """Yields None for each attempt that finds no value to fetch."""
     min_width = 0 if context.settings.late_materialization == "on" else thresholds.POSITION_COST_BYTES
     if estimate_width(operator.attributes) < min_width or not _may_end_stage(operator):
         return
@@ -107,12 +120,14 @@ def _generate_alternatives(operator: Operator, root: Operator, context: PlanCont
         origins: list[Origin] = ["source"]
         origins += ["new_exchange"] if has_wide_attribute(operator) and not context.settings.table else []
         for origin in origins:
-            with suppress(_UntraceableError):
+            try:
                 alternative = build_alternative(root, context, partial(_fetch_above, operator, *split, origin))
-                if origin == "new_exchange" and alternative.shared.keys() - context.shared.keys():
-                    origins.append("shared_subplan")
-                if alternative.has_fetch:
-                    yield alternative
+            except _UntraceableError:
+                yield None
+                continue
+            if origin == "new_exchange" and alternative.shared.keys() - context.shared.keys():
+                origins.append("shared_subplan")
+            yield alternative if alternative.has_fetch else None
 
 
 def _count_stacked_filters(operator: Operator) -> int:

@@ -24,6 +24,7 @@ from partita.ir.operators import (
     transform_bottom_up,
 )
 from partita.ir.sharing import list_shared_ids, read_shared_attribute, walk_plan
+from partita.ir.stack import call_with_free_stack
 from partita.ir.structs import MEMBER_FUNCTIONS, PACKING_FUNCTIONS, fold_members
 from partita.ir.widths import estimate_value_width
 from partita.model import thresholds
@@ -126,7 +127,9 @@ def _move_into(operator: Operator, value: Expression, context: PlanContext) -> _
         case SharedScan():
             value = substitute_attributes(value, dict(zip(operator.outputs, operator.origins, strict=True)))
             shared_id = operator.shared_id
-            context.shared[shared_id], origin = compute_value(context.shared[shared_id], value, context)
+            context.shared[shared_id], origin = call_with_free_stack(
+                compute_value, context.shared[shared_id], value, context
+            )
             return read_shared_attribute(operator, origin, context)
         case UnionAll():
             branches, origins = [], []

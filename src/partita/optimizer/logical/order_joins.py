@@ -1,5 +1,6 @@
 """Chooses the order of inner joins."""
 
+from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from itertools import combinations, product
 
@@ -30,11 +31,11 @@ def order_joins(root: Operator, context: PlanContext) -> Operator:
     deferred = [condition for condition in graph.conditions if can_fail(condition) and not _is_equality(condition)]
     conditions = [condition for condition in graph.conditions if condition not in deferred]
     while len(inputs) > 1 or semi_joins:
-        candidates = [_build_join(left, right, conditions) for left, right in combinations(inputs, 2)]
+        candidates = _list_inner_joins(inputs, conditions)
         candidates += [
             replace(join, left=left)
             for join, left in product(semi_joins, inputs)
-            if find_attributes(*join.conditions) <= {*left.attributes, *join.right.attributes}
+            if find_attributes(*join.conditions) - join.right.attribute_set <= left.attribute_set
         ]
         best = min(candidates, key=lambda join: (not _has_key(join), estimate_row_count(join, context)))
         inputs = [operator for operator in inputs if operator not in best.children] + [best]
@@ -87,9 +88,19 @@ def _has_cross_product(operator: Operator, context: PlanContext) -> bool:
     return False
 
 
-def _build_join(left: Operator, right: Operator, conditions: list[Expression]) -> Join:
-    attributes = {*left.attributes, *right.attributes}
-    return Join(left, right, "inner", tuple(c for c in conditions if find_attributes(c) <= attributes))
+def _list_inner_joins(inputs: list[Operator], conditions: list[Expression]) -> list[Join]:
+    """Returns the joins of two inputs that have a key, or all if none has one."""
+    input_indexes = {attribute: index for index, operator in enumerate(inputs) for attribute in operator.attributes}
+    condition_indexes: dict[tuple[int, ...], list[int]] = defaultdict(list)
+    for index, condition in enumerate(conditions):
+        condition_indexes[tuple(sorted({input_indexes[a] for a in find_attributes(condition)}))].append(index)
+
+    def build_join(left: int, right: int) -> Join:
+        indexes = (index for key in ((), (left,), (right,), (left, right)) for index in condition_indexes.get(key, ()))
+        return Join(inputs[left], inputs[right], "inner", tuple(conditions[index] for index in sorted(indexes)))
+
+    joins = (build_join(*key) for key in sorted(condition_indexes) if len(key) == 2)
+    return list(filter(_has_key, joins)) or [build_join(*key) for key in combinations(range(len(inputs)), 2)]
 
 
 def _is_equality(condition: Expression) -> bool:
@@ -98,5 +109,5 @@ def _is_equality(condition: Expression) -> bool:
 
 
 def _has_key(join: Join) -> bool:
-    left, right = set(join.left.attributes), set(join.right.attributes)
+    left, right = join.left.attribute_set, join.right.attribute_set
     return any(split_equality(condition, left, right) for condition in join.conditions)

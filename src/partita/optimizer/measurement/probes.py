@@ -19,6 +19,7 @@ from partita.ir.expressions import (
     walk_expression,
 )
 from partita.ir.operators import Aggregate, Filter, Operator, Project, Scan, SharedScan, TopK, UnionAll, Window
+from partita.ir.stack import call_with_free_stack
 from partita.ir.types import BOOLEAN, INTEGER_TYPES, get_fixed_width
 from partita.ir.widths import estimate_input_width
 from partita.model import thresholds
@@ -103,7 +104,9 @@ class _Collector:
                 return {self.probes[-1]: TRUE}
             case SharedScan(shared_id=shared_id):
                 if shared_id not in self._shared_guards:
-                    self._shared_guards[shared_id] = self.visit_operator(self.context.shared[shared_id])
+                    self._shared_guards[shared_id] = call_with_free_stack(
+                        self.visit_operator, self.context.shared[shared_id]
+                    )
                 guards = self._shared_guards[shared_id]
                 self._add_definitions(dict(zip(operator.outputs, operator.origins, strict=True)), guards)
             case UnionAll():

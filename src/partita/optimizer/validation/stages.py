@@ -106,8 +106,10 @@ def _check_query(owner: str, query: _Query, engine: Engine) -> None:
     sql, relations, columns = query
     sql = sql.replace(ITERATION_NUMBER_SQL, "0")  # To describe a query that advances a sequence, DuckDB runs it.
     sql = re.sub(rf"{CONSTANT_MACRO_PREFIX}\d+\(\)", "CAST('' AS VARCHAR)", sql)
+    # A stage of n joins has about n queries and n relations, but each query reads only a few.
+    names = (name for name in dict.fromkeys(re.findall(r"\w+", sql)) if name in relations)
     definitions = ", ".join(
-        f"{name} AS {format_empty_relation((c.name, c.type) for c in members)}" for name, members in relations.items()
+        f"{name} AS {format_empty_relation((c.name, c.type) for c in relations[name])}" for name in names
     )
     try:
         actual = engine.describe_query(f"WITH {definitions} {sql}" if definitions else sql)
