@@ -1,7 +1,9 @@
 """Converts DuckDB's serialized values to expressions that evaluate to exactly those values."""
 
+import json
 import math
 import uuid
+from collections.abc import Sequence
 from typing import Any
 
 from partita.duckdb_adapter import bound_plan as bound
@@ -10,6 +12,7 @@ from partita.ir.expressions import (
     FALSE,
     NULL,
     TRUE,
+    Call,
     Expression,
     Literal,
     build_call,
@@ -38,6 +41,8 @@ from partita.model.errors import UnsupportedQueryError
 
 UNKNOWN_NAN = Literal("('nan')", VARCHAR)
 """A NaN that the binder has computed. The plan omits its sign."""
+_MAX_LISTED_ELEMENT_COUNT = 2000
+"""A longer list becomes one literal, because every rule visits each expression node, and every task parses it."""
 _NUL_CHARACTER = build_call("chr", [build_integer(0)], VARCHAR)
 _TIMESTAMP_CONSTRUCTORS = {
     ScalarType.TIMESTAMP: ("make_timestamp", ScalarType.TIMESTAMP, 1),
@@ -126,7 +131,24 @@ def _read_integer(payload: Any) -> int:
 
 def _read_list(payload: Any, element_type: DataType) -> Expression:
     elements = [read_constant(child, element_type) for child in bound.decode_node(payload, bound.NestedValue).children]
+    if len(elements) > _MAX_LISTED_ELEMENT_COUNT and (packed := _pack_elements(elements)):
+        return packed
     return build_call("list_value", elements, ListType(elements[0].type if elements else NULL.type))
+
+
+def _pack_elements(elements: Sequence[Expression]) -> Expression | None:
+    """Returns the list as a cast of one JSON text, unless an element is more than a literal with casts."""
+    texts: list[str | None] = []
+    for element in elements:
+        while isinstance(element, Call) and element.name == "CAST":
+            (element,) = element.arguments
+        if not isinstance(element, Literal) or element is UNKNOWN_NAN:
+            return None
+        is_string = element.type == VARCHAR
+        text = element.sql[1:-1].replace("''", "'") if is_string else element.sql.strip("()")
+        texts.append(None if element is NULL else text)
+    document = build_cast(build_string(json.dumps(texts, ensure_ascii=False, separators=(",", ":"))), ScalarType.JSON)
+    return build_cast(build_cast(document, ListType(VARCHAR)), ListType(elements[0].type))
 
 
 def _format_time(total_microseconds: int) -> str:

@@ -12,6 +12,7 @@ from partita.model.task import FileSnapshot, FileSplit
 
 ROW_INDEX_BITS = 32
 _ROW_NUMBER_BITS = 40
+_MAX_LIST_LENGTH = 512
 _GROUP_NUMBER = "__partita_row_group_number"
 
 
@@ -132,7 +133,17 @@ def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
 def _format_lookup(values: list[int], number_sql: str, sql_type: str = "BIGINT") -> str:
     if len(set(values)) == 1:
         return f"CAST({values[0]} AS {sql_type})"
-    return f"CAST('{values}' AS {sql_type}[])[{number_sql}]"
+    return _format_list_lookup(values, 0, number_sql, sql_type)
+
+
+def _format_list_lookup(values: list[int], skipped_count: int, number_sql: str, sql_type: str) -> str:
+    """DuckDB copies a list constant for each vector, but not one in a branch of a CASE that no row takes."""
+    if len(values) <= _MAX_LIST_LENGTH:
+        return f"CAST('{values}' AS {sql_type}[])[{number_sql}{f' - {skipped_count}' if skipped_count else ''}]"
+    middle = len(values) // 2
+    lower = _format_list_lookup(values[:middle], skipped_count, number_sql, sql_type)
+    upper = _format_list_lookup(values[middle:], skipped_count + middle, number_sql, sql_type)
+    return f"CASE WHEN {number_sql} <= {skipped_count + middle} THEN {lower} ELSE {upper} END"
 
 
 def _build_union(selects: Sequence[str]) -> str:

@@ -43,11 +43,12 @@ class PlanContext:
     row_count_cache: dict[tuple[object, Operator], float] = field(default_factory=dict)
     """The estimates and bounds, by the function that computes them."""
     traced_origins: dict[tuple[Operator, bool], tuple[Attribute, ...]] = field(default_factory=dict)
-    """By shared subplan that positions.py has extended, and by whether they are unique: the attributes of its origin."""
+    """The origin attributes that positions.py has added to a shared subplan, by the result and must_be_unique."""
     sampled_selectivities: dict[Expression, float] = field(default_factory=dict)
     costly_keys: set[Attribute] = field(default_factory=set)
     """Carrying these values through one more exchange costs less than computing them again."""
     min_guessed_selectivity: float = 0.0
+    has_recursive_scans: bool = False
     reuses_state: bool = False
     """The job reads and leaves retained runs."""
     has_fixed_plan: bool = False

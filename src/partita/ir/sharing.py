@@ -6,7 +6,7 @@ from dataclasses import fields, is_dataclass, replace
 from typing import Any
 
 from partita.ir.context import PlanContext
-from partita.ir.expressions import Attribute, Call, Expression, contains_python_call
+from partita.ir.expressions import Attribute, Call, Expression, Literal, contains_python_call
 from partita.ir.operators import (
     Constant,
     DomainScan,
@@ -23,6 +23,7 @@ from partita.ir.operators import (
     walk_operators,
 )
 from partita.ir.recursion import Recursion, RecursiveScan
+from partita.ir.types import ScalarType
 from partita.ir.widths import MIN_ELEMENT_WIDTH
 
 
@@ -108,7 +109,7 @@ def has_free_domain(operator: Operator) -> bool:
 
 def list_open_recursion_ids(operator: Operator, context: PlanContext) -> set[int]:
     """Returns the recursions above operator whose earlier iterations it reads."""
-    nodes = list(walk_plan(operator, context))
+    nodes = list(walk_plan(operator, context)) if context.has_recursive_scans else []
     read_ids = {node.recursion_id for node in nodes if isinstance(node, RecursiveScan)}
     return read_ids - {node.recursion_id for node in nodes if isinstance(node, Recursion)}
 
@@ -167,7 +168,7 @@ def replace_expressions(value: Any, transform: Callable[[Expression], Expression
     if isinstance(value, Attribute | Call) and (result := transform(value)) is not value:
         return result
     match value:
-        case Attribute():
+        case Attribute() | Literal() | ScalarType() | str() | int() | None:
             return value
         case SharedScan():
             return replace(value, outputs=replace_expressions(value.outputs, transform))

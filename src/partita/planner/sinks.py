@@ -1,6 +1,5 @@
 """Describes what a script writes, and refuses the combinations that cannot be written."""
 
-import itertools
 import os
 from collections.abc import Mapping, Sequence
 
@@ -11,14 +10,14 @@ from partita.binding.source_tables import SourceResolver
 from partita.duckdb_adapter.copy_options import check_text_options
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.ir.context import PlanContext
-from partita.ir.operators import Output, Scan, walk_operators
-from partita.ir.sharing import list_shared_ids
+from partita.ir.operators import Output, Scan
+from partita.ir.sharing import walk_plan
 from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.identifiers import fold_case
 from partita.model.plan import Bucketing, DirectorySink, InputFile, ShardedSink, Sink, SinkGroup, Source
 from partita.model.settings import JobSettings
 from partita.physical.builder import StageBuilder
-from partita.sources.output_patterns import may_match_output
+from partita.sources.output_patterns import may_match_any_member, may_match_output
 from partita.sources.output_reads import select_output_directories
 
 
@@ -78,15 +77,24 @@ def refuse_reading_earlier_members(
     context: PlanContext,
 ) -> None:
     """A glob may cover the target of an earlier COPY, which does not exist yet. outputs are those of script.outputs."""
+    if not script.members:
+        return
     pairs = [
         (source, member)
-        for (statement, source), member in itertools.product(variable_sources, script.members)
+        for statement, source in variable_sources
+        if may_match_any_member(source, script)
+        for member in script.members
         if statement in script.setup_statements[len(member.setup_statements) :]
     ]
-    for index, output in enumerate(outputs):
-        trees = [output, *(context.shared[shared_id] for shared_id in list_shared_ids(output, context))]
-        sources = [node.source for tree in trees for node in walk_operators(tree) if isinstance(node, Scan)]
-        pairs += itertools.product(sources, script.members[:index])
+    last_readers = {
+        node.source_index: index
+        for index, output in enumerate(outputs)
+        for node in walk_plan(output, context)
+        if isinstance(node, Scan)
+    }
+    for source_index, output_index in last_readers.items():
+        if may_match_any_member(source := context.sources[source_index], script):
+            pairs += [(source, member) for member in script.members[:output_index]]
     for source, member in pairs:
         if may_match_output(source, member):
             raise UnsupportedQueryError(

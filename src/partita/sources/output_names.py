@@ -33,6 +33,10 @@ def build_literal_path(names: Iterable[str]) -> PathTemplate:
     return tuple(map(_build_literal_name, names))
 
 
+def build_any_path(depth: int) -> PathTemplate:
+    return ((_ANY_TEXT,),) * depth
+
+
 def build_key_directory(key: str | None) -> NameTemplate:
     """None stands for any partition key. The query decides the case of its letters."""
     letters = [_ANY_TEXT] if key is None else [_CharacterSet(letter + letter.swapcase()) for letter in key]

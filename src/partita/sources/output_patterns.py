@@ -42,12 +42,25 @@ def may_match_output(
     return any(matcher.match_pattern(pattern) for pattern in source.call.patterns if pattern not in other_paths)
 
 
+@translate_storage_errors()
+def may_match_any_member(source: Source, script: Script) -> bool:
+    """False if may_match_output is false for each of script.members. Its cost does not grow with their number."""
+    if source.call is None:
+        return False
+    max_depth = 2 + max((len(member.options.partition_by) for member in script.members), default=0)
+    paths = [output_names.build_any_path(depth) for depth in range(max_depth + 1)]
+    matcher = _OutputMatcher(script, False, get_listing_format(source.call.function_name), DirectoryIdentifier(), paths)
+    return any(map(matcher.match_pattern, source.call.patterns))
+
+
 @dataclass
 class _OutputMatcher:
     script: Script
     is_table: bool
     file_format: str
     identifier: DirectoryIdentifier
+    paths: Sequence[PathTemplate] = ()
+    """Replaces the paths that script writes."""
 
     def __post_init__(self) -> None:
         self._ancestors = self.identifier.identify_ancestors(self.script.output_path)
@@ -63,7 +76,7 @@ class _OutputMatcher:
         if literal_count == len(components):  # A directory stands for all files of a format below it.
             formats = () if self.is_table else (output.options.format for output in self.script.outputs)
             return self.file_format in formats and self.identifier.identify_path(root) in self._ancestors
-        paths = list(self._iterate_output_paths(pattern))
+        paths = self.paths or list(self._iterate_output_paths(pattern))
         return self._match_below([root], [item for item in components[literal_count:] if item not in ("", ".")], paths)
 
     def _match_below(self, directories: list[str], components: Sequence[str], paths: Sequence[PathTemplate]) -> bool:

@@ -26,15 +26,16 @@ from partita.ir.expressions import (
     build_call,
     build_case,
     build_cast,
-    build_infix,
+    build_formula,
     build_integer,
+    build_string,
     contains_python_call,
     find_attributes,
 )
 from partita.ir.operators import Aggregate, Constant, Operator, TopK, UnionAll, Unnest, Window, extend_operator
 from partita.ir.positions import add_source_order
 from partita.ir.table_order import Orders, add_table_order
-from partita.ir.types import BIGINT, ListType
+from partita.ir.types import BIGINT, BOOLEAN, DataType, ListType
 from partita.model.errors import PlanningError
 
 
@@ -111,13 +112,10 @@ def _lower_grouping_sets(
         child, {set_index: build_call("range", [build_integer(len(grouping_sets))], ListType(BIGINT))}
     )
 
-    def select_by_set(values: Sequence[Expression]) -> Expression:
-        tests = [build_infix("=", [set_index, build_integer(index, BIGINT)]) for index in range(len(values))]
-        return build_case(list(zip(tests, values, strict=True)), build_cast(NULL, values[0].type))
-
-    set_keys = {
-        context.copy_attribute(key): select_by_set(
-            [key if index in s else build_cast(NULL, key.type) for s in grouping_sets]
+    set_keys: dict[Attribute, Expression] = {
+        context.copy_attribute(key): build_case(
+            [(_look_up_set_value([index in s for s in grouping_sets], set_index, BOOLEAN), key)],
+            build_cast(NULL, key.type),
         )
         for index, key in enumerate(keys)
     }
@@ -126,16 +124,19 @@ def _lower_grouping_sets(
         operator, calls = _add_empty_groups(operator, set_index, tuple(set_keys), calls, empty_indexes, context)
     operator = Aggregate(operator, (set_index, *set_keys), calls)
     definitions = Definitions(context)
-    masks = [
-        definitions.define(select_by_set([_build_grouping_mask(arguments, s) for s in grouping_sets]), "grouping")
-        for arguments in grouping_functions
-    ]
+    mask_lists = ([_compute_grouping_mask(arguments, s) for s in grouping_sets] for arguments in grouping_functions)
+    masks = [definitions.define(_look_up_set_value(values, set_index, BIGINT), "grouping") for values in mask_lists]
     return Relation(definitions.extend(operator), (*set_keys, *calls, *masks))
 
 
-def _build_grouping_mask(arguments: Sequence[int], grouping_set: Sequence[int]) -> Expression:
-    bits = "".join("0" if index in grouping_set else "1" for index in arguments)
-    return build_integer(int(bits or "0", 2), BIGINT)
+def _look_up_set_value(values: Sequence[int], set_index: Attribute, value_type: DataType) -> Expression:
+    """Returns values[set_index]. Unlike a CASE over the sets, it takes the same time for any number of them."""
+    elements = build_cast(build_string(str(list(map(int, values)))), ListType(value_type))
+    return build_formula("{0}[{1} + 1]", [elements, set_index], value_type)
+
+
+def _compute_grouping_mask(arguments: Sequence[int], grouping_set: Sequence[int]) -> int:
+    return int("".join("0" if index in grouping_set else "1" for index in arguments) or "0", 2)
 
 
 def _add_empty_groups(

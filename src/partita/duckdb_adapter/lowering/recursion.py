@@ -22,6 +22,7 @@ def lower_recursive_reference(
         Attribute(context.allocate_id(), name, read_type(data_type), column.width)
         for name, data_type, column in zip(node.bound_columns, node.chunk_types, anchor.attributes, strict=True)
     )
+    context.has_recursive_scans = True
     return Relation(RecursiveScan(outputs, recursion_id, node.is_recurring, _ESTIMATED_ROW_COUNT), outputs)
 
 

@@ -17,6 +17,7 @@ from partita.ir.operators import (
     Filter,
     Join,
     Operator,
+    Output,
     Project,
     SharedScan,
     UnionAll,
@@ -51,6 +52,8 @@ def compute_summaries_early(root: Operator, context: PlanContext) -> Operator:
 
 def unpack_structs(root: Operator, context: PlanContext) -> Operator:
     """Replaces each member of a struct that the query packs by the value that it packed, in shared subplans too."""
+    if not isinstance(root, Output):
+        return root
     nodes = (node for item in walk_plan(root, context) for value in item.operands for node in walk_expression(value))
     types = {node.type for node in nodes if isinstance(node, Call) and node.name in PACKING_FUNCTIONS}
     if not types:

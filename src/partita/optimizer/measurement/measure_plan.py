@@ -28,6 +28,8 @@ _LOCAL_EXCHANGE_NS_PER_BYTE = 3
 _REMOTE_EXCHANGE_NS_PER_BYTE = 25
 """A cluster waits for its storage more than for its cores."""
 _TIMING_COUNT = 2
+_VALUES_PER_QUERY = 16
+"""DuckDB's optimizer takes more than linear time in their number, and the sample's timeout does not interrupt it."""
 _MIN_DISTINCT_SHARE = 0.1
 """Limits how far a sample without new keys can shrink an aggregate."""
 
@@ -154,16 +156,21 @@ def _measure_probe(probe: Probe, table: str, measurements: _Measurements, contex
         encoded = build_sort_key([SortKey(attribute)])
         size = f"strlen({attribute.sql})" if attribute.type == VARCHAR else f"octet_length({encoded.sql})"
         ratios[attribute] = guard, f"avg(coalesce({size}, 0)) FILTER ({guard.sql}) + {_OFFSET_BYTES}"
-    items = ["count(*)", *(f"[count_if({guard.sql}), {ratio}]::DOUBLE[]" for guard, ratio in ratios.values())]
-    rows = _format_rows(probe, _list_results(probe), table)
-    ((sample_size, *results),) = context.engine.run_statement(f"SELECT {', '.join(items)} FROM {rows}")
-    for value, (row_count, ratio) in zip(ratios, results, strict=True):
-        if row_count:
-            weight = max(probe.scan.source.estimated_row_count, 1) * row_count / sample_size
-            if isinstance(value, Attribute) and value in probe.guards:
-                measurements.widths[value].add_value(ratio, weight)
-            else:
-                measurements.selectivities[value].add_value(ratio, weight)
+    values = list(ratios)
+    for start in range(0, len(values), _VALUES_PER_QUERY):
+        batch = {value: ratios[value] for value in values[start : start + _VALUES_PER_QUERY]}
+        items = ["count(*)", *(f"[count_if({guard.sql}), {ratio}]::DOUBLE[]" for guard, ratio in batch.values())]
+        operands = [value for value in batch if value in probe.guards]
+        operands += [probe.predicates[value][1] for value in batch if value in probe.predicates]
+        rows = _format_rows(probe, [*operands, *(guard for guard, _ in batch.values())], table)
+        ((sample_size, *results),) = context.engine.run_statement(f"SELECT {', '.join(items)} FROM {rows}")
+        for value, (row_count, ratio) in zip(batch, results, strict=True):
+            if row_count:
+                weight = max(probe.scan.source.estimated_row_count, 1) * row_count / sample_size
+                if isinstance(value, Attribute) and value in probe.guards:
+                    measurements.widths[value].add_value(ratio, weight)
+                else:
+                    measurements.selectivities[value].add_value(ratio, weight)
 
 
 def _count_distinct_keys(probe: Probe, table: str, measurements: _Measurements, context: PlanContext) -> None:

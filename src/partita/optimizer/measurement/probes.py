@@ -27,6 +27,8 @@ from partita.optimizer.late_materialization.row_flow import list_row_inputs
 
 _MAX_SELECTIVE_SHARE = 0.3
 """If narrow predicates keep fewer rows, their texts may be far from the mean width."""
+_MAX_DEFINITION_COUNT = 64
+"""A value that needs more is not measured. Each is a subquery, and no timeout interrupts DuckDB's optimizer."""
 _QUADRATIC_FUNCTIONS = ("jaro_similarity", "jaro_winkler_similarity")
 """Unlike levenshtein and lambdas, these ignore an interrupt."""
 
@@ -47,6 +49,8 @@ class Probe:
     """The keys of aggregates for whose distinct values the footers give no hint."""
     filtered_columns: set[Attribute] = field(default_factory=set)
     """The wide columns that no operator sees before the filter that gives their width."""
+    _dependencies: dict[Attribute, dict[Attribute, None]] = field(default_factory=dict)
+    """By definition: the attributes that it reads, also indirectly, each after those that it reads itself."""
 
     def add_definition(self, result: Attribute, value: Expression, guard: Expression) -> None:
         if isinstance(value, Call):
@@ -54,15 +58,19 @@ class Probe:
             value = Call("TRY", (value,), value.type, ("TRY(", ")")) if can_fail(value) else value
             value = value if guard == TRUE else build_case([(guard, value)], NULL)
         self.definitions[result] = value
+        self._dependencies[result] = self._collect_dependencies([value])
         self.available.add(result)
 
     def find_dependencies(self, results: Sequence[Expression]) -> tuple[list[Attribute], list[Attribute]]:
         """Returns the source columns and the definitions that results need, in the order of their evaluation."""
-        required = find_attributes(*results)
-        for attribute, value in reversed(self.definitions.items()):
-            if attribute in required:
-                required |= find_attributes(value)
-        return [a for a in self.scan.outputs if a in required], [a for a in self.definitions if a in required]
+        required = self._collect_dependencies(results)
+        return [a for a in self.scan.outputs if a in required], [a for a in required if a in self.definitions]
+
+    def _collect_dependencies(self, values: Sequence[Expression]) -> dict[Attribute, None]:
+        required: dict[Attribute, None] = {}
+        for attribute in sorted(find_attributes(*values), key=lambda attribute: attribute.id):
+            required |= {**self._dependencies.get(attribute, {}), attribute: None}
+        return required
 
     def add_counted_keys(self, keys: Sequence[Attribute]) -> None:
         row_count = self.scan.source.estimated_row_count
@@ -128,14 +136,14 @@ class _Collector:
     def _add_definitions(self, definitions: Mapping[Attribute, Expression], guards: _Guards) -> None:
         for probe, guard in guards.items():
             for result, value in definitions.items():
-                if result not in probe.available and self._is_measurable(value, probe):
+                if result not in probe.available and self._is_measurable(value, guard, probe):
                     probe.add_definition(result, value, guard)
 
     def _add_filter(self, operator: Filter, probe: Probe, guard: Expression) -> Expression:
         """Measures each predicate on the rows that pass those before it, so correlated ones multiply correctly."""
         columns: list[Attribute] = []
         for predicate in sorted(operator.predicates, key=estimate_input_width):
-            if self._is_measurable(predicate, probe):
+            if self._is_measurable(predicate, guard, probe):
                 result = Attribute(self.context.allocate_id(), "passes", BOOLEAN, 1)
                 probe.add_definition(result, predicate, guard)
                 probe.predicates.setdefault(predicate, (guard, result))
@@ -149,7 +157,7 @@ class _Collector:
         probe.filtered_columns = set(columns) if operator.child is probe.scan else probe.filtered_columns - set(columns)
         return guard
 
-    def _is_measurable(self, value: Expression, probe: Probe) -> bool:
+    def _is_measurable(self, value: Expression, guard: Expression, probe: Probe) -> bool:
         is_row_function = set() < find_attributes(value) <= probe.available
         has_effects = contains_python_call(value) or is_volatile(value)
         has_narrow_input = isinstance(value, Attribute) or estimate_input_width(value) < self.max_width
@@ -157,6 +165,7 @@ class _Collector:
             is_row_function
             and has_narrow_input
             and not has_effects
+            and len(probe.find_dependencies([value, guard])[1]) <= _MAX_DEFINITION_COUNT
             and not any(_is_unbounded(call) or _is_quadratic(call) for call in walk_expression(value))
         )
 
