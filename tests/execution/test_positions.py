@@ -1,8 +1,12 @@
+import random
+import re
+
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from partita.formats import scan_sql
 from partita.model.settings import JobSettings
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
@@ -20,6 +24,19 @@ def test_positions_skip_empty_row_groups(tmp_path, row_counts):
         for index, row_count in enumerate(row_counts):
             writer.write_table(pa.table({"id": pa.arange(100 * index, 100 * index + row_count)}))
     check_query(f"SELECT id % 7 AS key, first(id) AS id FROM '{tmp_path}/input.parquet' GROUP BY key", tmp_path)
+
+
+def test_no_list_constant_has_all_unequal_row_groups(tmp_path, monkeypatch):
+    """DuckDB copies such a constant for each vector."""
+    generator, first_id, queries = random.Random(1), 0, []
+    with pq.ParquetWriter(tmp_path / "input.parquet", pa.schema({"id": pa.int64()})) as writer:
+        for row_count in (generator.randrange(6) for _ in range(1300)):
+            writer.write_table(pa.table({"id": pa.arange(first_id, first_id + row_count)}))
+            first_id += row_count
+    add_positions = scan_sql._add_positions
+    monkeypatch.setattr(scan_sql, "_add_positions", lambda *a: queries.append(add_positions(*a)) or queries[-1])
+    check_query(f"SELECT id // 3 AS key, list(id) AS ids FROM '{tmp_path}/input.parquet' GROUP BY key", tmp_path)
+    assert 100 < max(values.count(",") for sql in queries for values in re.findall(r"'\[.*?\]'", sql)) < 600
 
 
 @pytest.mark.parametrize("limit", ["", "LIMIT 2600"])

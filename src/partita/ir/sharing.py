@@ -149,10 +149,14 @@ def walk_plan(root: Operator, context: PlanContext) -> Iterator[Operator]:
 
 
 def replace_in_plan(root: Operator, target: Operator, replacement: Operator, context: PlanContext) -> Operator:
-    """Replaces target in root and in the shared subplans, and returns the new root."""
+    return replace_all_in_plan(root, {target: replacement}, context)
+
+
+def replace_all_in_plan(root: Operator, replacements: Mapping[Operator, Operator], context: PlanContext) -> Operator:
+    """Replaces the keys of replacements in root and in the shared subplans, and returns the new root."""
 
     def replace_target(operator: Operator) -> Operator:
-        return replacement if operator is target else map_children(operator, replace_target)
+        return replacements.get(operator) or map_children(operator, replace_target)
 
     for shared_id in list_shared_ids(root, context):
         context.shared[shared_id] = replace_target(context.shared[shared_id])

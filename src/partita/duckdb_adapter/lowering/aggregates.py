@@ -132,7 +132,8 @@ def _lower_grouping_sets(
 def _look_up_set_value(values: Sequence[int], set_index: Attribute, value_type: DataType) -> Expression:
     """Returns values[set_index]. Unlike a CASE over the sets, it takes the same time for any number of them."""
     elements = build_cast(build_string(str(list(map(int, values)))), ListType(value_type))
-    return build_formula("{0}[{1} + 1]", [elements, set_index], value_type)
+    value = build_formula("{0}[{1} + 1]", [elements, set_index], value_type)
+    return Call("TRY", (value,), value_type, ("TRY(", ")"))  # Otherwise the rules would assume that it can fail.
 
 
 def _compute_grouping_mask(arguments: Sequence[int], grouping_set: Sequence[int]) -> int:

@@ -22,9 +22,9 @@ def prune_partitions(root: Operator, context: PlanContext, *, is_whole_plan: boo
     find them all, the call for the main plan also rewrites the shared subplans. Without is_whole_plan, they keep
     all files.
     """
-    if any(root is subplan for subplan in context.shared.values()):
+    if root in context.shared.values():
         return root
-    shared_ids = list_shared_ids(root, context)
+    shared_ids = list_shared_ids(root, context) if is_whole_plan else []
     trees = [root, *(context.shared[shared_id] for shared_id in shared_ids)]
     groups: dict[Hashable, list[_FilteredScan]] = defaultdict(list)
     for parent in (None, *(node for tree in trees for node in walk_operators(tree))):

@@ -12,10 +12,10 @@ from partita.ir.sharing import (
     calls_python,
     copy_operator,
     list_shared_ids,
-    replace_in_plan,
+    list_subplans,
+    replace_all_in_plan,
     share_operator,
     skips_invalid_rows,
-    walk_plan,
 )
 from partita.ir.types import ScalarType, contains_type
 from partita.ir.widths import estimate_input_width
@@ -46,47 +46,62 @@ def merge_readers(root: op.Operator, context: PlanContext) -> op.Operator:
     root = build_member_root(part for branch in branches for part in _split_union(branch, context))
     root = op.transform_bottom_up(root, lambda operator: _extract_wide_arguments(operator, context))
     root = prune_plan(root, context)
-    for shared_id in reversed(list_shared_ids(root, context)):
-        inputs = {
-            reader: dict(zip(leaf.outputs, leaf.origins, strict=True))
-            for reader in _find_readers(root, context)
-            if isinstance(leaf := reader.leaf, op.SharedScan) and leaf.shared_id == shared_id
-        }
-        if len(inputs) > 1 and all(map(_is_exchangeable, inputs)):
-            root = _merge_into_subplan(root, shared_id, inputs, context)
+    root = _merge_shared_readers(root, context)
+    replacements: dict[op.Operator, op.Operator] = {}
     for readers in _group_scan_readers(root, context):
         columns = {a.name: context.copy_attribute(a) for reader in readers for a in reader.leaf.attributes}
         scan = readers[0].leaf
         assert isinstance(scan, op.Scan)
         shared_id = share_operator(replace(scan, outputs=tuple(columns.values())), context).shared_id
         inputs = {reader: {a: columns[a.name] for a in reader.leaf.attributes} for reader in readers}
-        root = _merge_into_subplan(root, shared_id, inputs, context)
-    return root
+        replacements |= _merge_into_subplan(shared_id, inputs, context)
+    return replace_all_in_plan(root, replacements, context)
+
+
+def _merge_shared_readers(root: op.Operator, context: PlanContext) -> op.Operator:
+    """Visits each subplan after all that read it, because merging its readers changes its own."""
+    inputs: dict[int, dict[_Reader, dict[Attribute, Attribute]]] = defaultdict(dict)
+    replacements: dict[op.Operator, op.Operator] = {}
+
+    def add_readers(subplan: op.Operator) -> None:
+        for reader in _find_readers([subplan]):
+            if isinstance(leaf := reader.leaf, op.SharedScan):
+                inputs[leaf.shared_id][reader] = dict(zip(leaf.outputs, leaf.origins, strict=True))
+
+    add_readers(root)
+    for shared_id in reversed(list_shared_ids(root, context)):
+        if len(inputs[shared_id]) > 1 and all(map(_is_exchangeable, inputs[shared_id])):
+            replacements |= _merge_into_subplan(shared_id, inputs[shared_id], context)
+        add_readers(context.shared[shared_id])
+    return replace_all_in_plan(root, replacements, context)
 
 
 def _merge_into_subplan(
-    root: op.Operator, shared_id: int, inputs: Mapping[_Reader, Mapping[Attribute, Attribute]], context: PlanContext
-) -> op.Operator:
-    """inputs has all readers of the subplan, each with the subplan's attribute for every one of its leaf."""
-    merged, guards = MergedSteps(context), []
+    shared_id: int, inputs: Mapping[_Reader, Mapping[Attribute, Attribute]], context: PlanContext
+) -> dict[op.Operator, op.Operator]:
+    """Returns the replacement of each reader.
+
+    inputs has all readers of the subplan, each with the subplan's attribute for every one of its leaf.
+    """
+    merged, guards, replacements = MergedSteps(context), [], {}
     for reader, attributes in inputs.items():
         rows = merged.add_reader(attributes, reader.steps)
         conditions = [merged.compute_condition(rows.guard)] if rows.guard else []
         outputs, flags = reader.operator.attributes, tuple(map(context.copy_attribute, conditions))
         origins = (merged.compute_value(rows.symbols[output], rows.guard) for output in outputs)
         scan = op.SharedScan((*outputs, *flags), shared_id, (*origins, *conditions))
-        root = replace_in_plan(root, reader.operator, op.filter_operator(scan, flags), context)
+        replacements[reader.operator] = op.filter_operator(scan, flags)
         guards.append(rows.guard)
     definition = push_filters(merged.filter_rows(context.shared[shared_id], guards), context)
     context.shared[shared_id] = merged.extend_rows(prune_partitions(definition, context, is_whole_plan=False))
     context.merged_ids.add(shared_id)
-    return root
+    return replacements
 
 
-def _find_readers(root: op.Operator, context: PlanContext) -> Iterator[_Reader]:
-    subplans = [context.shared[shared_id] for shared_id in list_shared_ids(root, context)]
-    consumers = (node for node in walk_plan(root, context) if not isinstance(node, op.Filter | op.Project))
-    for consumer in (*consumers, *map(op.Unary, subplans)):
+def _find_readers(subplans: Sequence[op.Operator]) -> Iterator[_Reader]:
+    nodes = (node for subplan in subplans for node in op.walk_operators(subplan))
+    consumers = (node for node in nodes if not isinstance(node, op.Filter | op.Project))
+    for consumer in (*consumers, *(op.Unary(subplan) for subplan in subplans if not isinstance(subplan, op.Output))):
         for child in consumer.children:
             leaf, steps = split_row_steps(child)
             yield _Reader(consumer, child, leaf, tuple(steps))
@@ -96,7 +111,7 @@ def _group_scan_readers(root: op.Operator, context: PlanContext) -> list[list[_R
     """Scans with equal partition filters have sources of their own, which are equal."""
     sources = list(zip(context.sources, context.listings, strict=True))
     groups: dict[int, list[_Reader]] = defaultdict(list)
-    for reader in _find_readers(root, context):
+    for reader in _find_readers(list_subplans(root, context)):
         if isinstance(reader.leaf, op.Scan) and not skips_invalid_rows(reader.leaf) and _gains_from_sharing(reader):
             groups[sources.index(sources[reader.leaf.source_index])].append(reader)
     return [readers for readers in groups.values() if len(readers) > 1]

@@ -1,7 +1,7 @@
 """Computes once each subplan that occurs several times, as that of a view which several outputs read."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Set
+from collections.abc import Hashable, Mapping, Set
 from dataclasses import fields, is_dataclass
 from functools import reduce
 from typing import Any, cast
@@ -15,7 +15,7 @@ from partita.ir.sharing import (
     copy_operator,
     has_free_domain,
     list_shared_ids,
-    replace_in_plan,
+    replace_all_in_plan,
     share_operator,
     skips_invalid_rows,
     walk_plan,
@@ -36,11 +36,12 @@ def share_subplans(root: op.Operator, context: PlanContext) -> op.Operator:
         first = copies[0]
         shared_id = context.allocate_id()
         context.shared[shared_id] = op.build_empty(())  # Keeps first.operator from being replaced by its own reader.
+        readers: dict[op.Operator, op.Operator] = {}
         for copy in copies:
             origins = dict(zip(copy.attribute_indexes, first.attribute_indexes, strict=True))
             outputs = copy.operator.attributes
-            reader = op.SharedScan(outputs, shared_id, tuple(origins[output] for output in outputs))
-            root = replace_in_plan(root, copy.operator, reader, context)
+            readers[copy.operator] = op.SharedScan(outputs, shared_id, tuple(origins[output] for output in outputs))
+        root = replace_all_in_plan(root, readers, context)
         context.shared[shared_id] = _share_below_failing_results(first.operator, context)
     for shared_id in list_shared_ids(root, context):
         context.shared[shared_id] = _inline_row_steps(context.shared[shared_id], context)
@@ -50,23 +51,28 @@ def share_subplans(root: op.Operator, context: PlanContext) -> op.Operator:
 class _Signature:
     """Two subplans have an equal value if they differ only in their ids."""
 
-    def __init__(self, operator: op.Operator, context: PlanContext) -> None:
+    def __init__(self, operator: op.Operator, shared: Mapping[int, "_Signature"], numbers: dict[Hashable, int]) -> None:
+        """shared has the signatures of the subplans that operator reads. numbers interns the descriptions."""
         self.operator = operator
         self.attribute_indexes: dict[Attribute, int] = {}
         self.operator_count = 0
         self._id_indexes: dict[int, int] = {}
-        self._context = context
-        self.value = self._describe_value(operator)
+        self._shared = shared
+        self.value = numbers.setdefault(self._describe_value(operator), len(numbers))
 
     def _describe_value(self, value: Any, field_name: str = "") -> Hashable:
         self.operator_count += isinstance(value, op.Operator)
         match value:
             case Attribute():
                 return self.attribute_indexes.setdefault(value, len(self.attribute_indexes)), value.name, value.type
-            case int() if field_name in ("shared_id", "domain_id"):
-                is_new_subplan = field_name == "shared_id" and value not in self._id_indexes
-                index = self._id_indexes.setdefault(value, len(self._id_indexes))
-                return self._describe_value(self._context.shared[value]) if is_new_subplan else index
+            case op.SharedScan():
+                subplan = self._shared[value.shared_id]
+                self.operator_count += 0 if value.shared_id in self._id_indexes else subplan.operator_count
+                index = self._id_indexes.setdefault(value.shared_id, len(self._id_indexes))
+                origins = tuple(subplan.attribute_indexes[origin] for origin in value.origins)
+                return "SharedScan", index, subplan.value, origins, self._describe_value(value.outputs)
+            case int() if field_name == "domain_id":
+                return self._id_indexes.setdefault(value, len(self._id_indexes))
             case tuple() | dict():
                 return tuple(map(self._describe_value, value.items() if isinstance(value, dict) else value))
             case _ if is_dataclass(value) and not isinstance(value, Literal):
@@ -78,9 +84,13 @@ class _Signature:
 
 def _find_largest_repeated_subplan(root: op.Operator, context: PlanContext) -> list[_Signature]:
     groups: dict[Hashable, list[_Signature]] = defaultdict(list)
+    shared: dict[int, _Signature] = {}
+    numbers: dict[Hashable, int] = {}
+    for shared_id in list_shared_ids(root, context):
+        shared[shared_id] = _Signature(context.shared[shared_id], shared, numbers)
     for operator in dict.fromkeys(walk_plan(root, context)):
         if _is_shareable(operator):
-            signature = _Signature(operator, context)
+            signature = _Signature(operator, shared, numbers)
             groups[signature.value].append(signature)
     repeated = (group for group in groups.values() if len(group) > 1)
     return max(repeated, key=lambda group: group[0].operator_count, default=[])

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 from partita.ir import operators as op
 from partita.ir.expressions import NULL, AggregateCall, Attribute, Call, Expression, Literal
+from partita.ir.stack import call_with_free_stack
 from partita.ir.types import ScalarType
 from partita.model.plan import POSITION_COLUMN
 
@@ -23,7 +24,7 @@ def find_position_sources(
             return {operator.source_index}
         case op.SharedScan():
             values = dict(zip(operator.outputs, operator.origins, strict=True))
-            return _follow_values(shared[operator.shared_id], values, position, shared, constants)
+            return call_with_free_stack(_follow_values, shared[operator.shared_id], values, position, shared, constants)
         case op.UnionAll():
             return {
                 source_index

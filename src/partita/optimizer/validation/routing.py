@@ -12,6 +12,7 @@ from partita.ir import operators as op
 from partita.ir.expressions import Attribute, Call, Expression
 from partita.ir.members import split_row_steps
 from partita.ir.recursion import Iteration, LocalRecursion, RecursiveScan, list_routing_keys
+from partita.ir.stack import call_with_free_stack
 from partita.optimizer.validation.position_sources import find_position_sources
 from partita.optimizer.validation.structure import InvalidPlanError, check_structure, require_condition
 
@@ -94,7 +95,7 @@ class _Checker:
         definition = self._shared[scan.shared_id]
         require_condition(isinstance(definition, op.Shuffle), "a shared subplan is not written to an exchange")
         if scan.shared_id not in self._shared_routings:
-            self._shared_routings[scan.shared_id] = self.check(definition)
+            self._shared_routings[scan.shared_id] = call_with_free_stack(self.check, definition)
         return self._shared_routings[scan.shared_id]
 
 
