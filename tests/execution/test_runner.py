@@ -15,6 +15,7 @@ from partita.model.errors import (
     IntermediateFileError,
     LocalDiskError,
     PermanentTaskError,
+    SpillLimitError,
     StorageUnavailableError,
     TaskMemoryError,
 )
@@ -124,7 +125,8 @@ def test_missing_job_directory_is_a_storage_error(context: TaskContext) -> None:
     [
         ('IO Error: Could not read from file "/data/a.parquet": Input/output error', StorageUnavailableError),
         ('IO Error: Cannot open file "/data/a.csv": Transport endpoint is not connected', StorageUnavailableError),
-        ('IO Error: Could not write file "{spill}/duckdb-0/x.tmp": No space left on device', LocalDiskError),
+        ('IO Error: Could not write file "{spill}/duckdb-0/x.tmp": No space left on device', SpillLimitError),
+        ('IO Error: Could not write file "{spill}/duckdb-0/x.tmp": Input/output error', LocalDiskError),
         ("IO Error: Failed to decode gzip stream: data error", InputFileError),
         ("Conversion Error: Could not convert string 'No space left on device' to INT32", PermanentTaskError),
         ("Conversion Error: string 'Could not open file \"a\": No such file or directory'", PermanentTaskError),

@@ -1,4 +1,4 @@
-"""SnappyReader accepts the blocks that a library accepts, and returns the same bytes."""
+"""The piecewise decompressor accepts the blocks that a library accepts, and returns the same bytes."""
 
 import io
 import random
@@ -8,11 +8,12 @@ import pyarrow as pa
 import pytest
 
 from partita.execution.parquet import snappy
+from partita.execution.parquet.piece_reader import PieceReader
 
 
 def read_block(block, size_bytes):
     buffer = pa.py_buffer(block)
-    reader = snappy.SnappyReader(lambda start, end: buffer[start:end], range(len(block)), size_bytes)
+    reader = PieceReader(snappy.decompress_pieces(lambda start, end: buffer[start:end], range(len(block)), size_bytes))
     return io.BufferedReader(reader).read(size_bytes)
 
 

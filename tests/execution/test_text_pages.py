@@ -1,5 +1,6 @@
 """The reader and writer of long strings agree with PyArrow and DuckDB."""
 
+import functools
 import itertools
 import json
 import random
@@ -16,10 +17,11 @@ from partita.execution.arrow import utf8
 from partita.execution.arrow.fingerprint import digest_rows, hash_summaries, summarize_ends
 from partita.execution.arrow.string_views import build_views, validate_string_views
 from partita.execution.context import TaskContext
-from partita.execution.parquet import snappy, text_reader, text_writer
+from partita.execution.parquet import lz4, snappy, text_reader, text_writer
 from partita.execution.parquet.pages import ColumnChunk
 from partita.execution.scan.decoder import PYARROW_ERRORS
 from partita.model import thresholds
+from partita.model.errors import PartitaError
 from partita.model.memory import divide_memory
 from tests.support.command import run_command
 from tests.support.inline import DEFAULT_MEMORY_LIMIT_BYTES, get_spill_directory, run_script
@@ -68,16 +70,20 @@ def test_reader_decodes_the_pages_of_both_libraries(
     if is_streamed:
         monkeypatch.setattr(thresholds, "MAX_WHOLE_PAGE_BYTES", 10)
         monkeypatch.setattr(thresholds, "PAGE_PIECE_BYTES", 37)
-        monkeypatch.setattr(text_reader, "_MEMORY_PER_SNAPPY_PAGE_BYTE", 1 << 60)
+        monkeypatch.setattr(text_reader, "_MEMORY_PER_PAGE_BYTE", 1 << 60)
         monkeypatch.setattr(snappy, "_INPUT_PIECE_BYTES", 300)
+        monkeypatch.setattr(lz4, "_PIECE_BYTES", 3000)
     if spills_dictionary:
         monkeypatch.setattr(TaskContext, "budget", replace(divide_memory(DEFAULT_MEMORY_LIMIT_BYTES), sort_bytes=0))
     texts = generate_texts(1, null_fraction)
     for codec, version, dictionary_bytes in itertools.product(CODECS, ["1.0", "2.0"], [0, 1000, 1 << 30]):
         options = {"use_dictionary": dictionary_bytes > 0, "dictionary_pagesize_limit": dictionary_bytes}
         assert decode_file(encode_with_pyarrow(texts, compression=codec, data_page_version=version, **options)) == texts
-    for dictionary_size in (0, 1000):
-        options = f"COMPRESSION zstd, DICTIONARY_SIZE_LIMIT {dictionary_size}"
+    for codec, encoding in itertools.product(["zstd", "none"], text_reader.DELTA_ENCODINGS):
+        content = encode_with_pyarrow(texts, compression=codec, use_dictionary=False, column_encoding=encoding)
+        assert decode_file(content) == texts
+    for dictionary_size, version in ((0, "V1"), (1000, "V1"), (0, "V2")):
+        options = f"COMPRESSION zstd, DICTIONARY_SIZE_LIMIT {dictionary_size}, PARQUET_VERSION {version}"
         duckdb.execute(f"COPY (SELECT unnest(?::VARCHAR[])) TO '{tmp_path}/a.parquet' ({options})", [texts])
         assert decode_file((tmp_path / "a.parquet").read_bytes()) == texts
 
@@ -85,7 +91,7 @@ def test_reader_decodes_the_pages_of_both_libraries(
 @pytest.mark.parametrize("is_streamed", [False, True])
 def test_corrupt_page_gives_an_expected_error_or_a_valid_array(monkeypatch, is_streamed):
     if is_streamed:
-        monkeypatch.setattr(text_reader, "_MEMORY_PER_SNAPPY_PAGE_BYTE", 1 << 60)
+        monkeypatch.setattr(text_reader, "_MEMORY_PER_PAGE_BYTE", 1 << 60)
     content = encode_with_pyarrow([text and text[:9] for text in generate_texts(2, 0.1)], dictionary_pagesize_limit=500)
     generator, error_count = random.Random(3), 0
     for _ in range(300):
@@ -159,3 +165,51 @@ def test_dictionary_page_larger_than_the_memory_limit(tmp_path, row_count, text_
     result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB", "--json")
     assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 300_000_000  # The worker's polls may miss the peak.
     assert assert_matches_duckdb(script, tmp_path / "output") == row_count
+
+
+@pytest.mark.parametrize(
+    ("text_type", "options"),
+    [
+        (pa.string(), {"compression": "none"}),
+        (pa.string(), {"compression": "lz4"}),
+        (pa.string(), {"column_encoding": "DELTA_LENGTH_BYTE_ARRAY"}),
+        (pa.binary(), {}),
+    ],
+)
+def test_data_page_larger_than_the_memory_limit(tmp_path, text_type, options):
+    table = pa.table({"text": pa.array((str(index).ljust(8000) for index in range(30_000)), text_type)})
+    page_options = {"compression": "zstd", "data_page_size": 1 << 30, "max_rows_per_page": len(table), **options}
+    pq.write_table(table, tmp_path / "pages.parquet", use_dictionary=False, **page_options)
+    query = f"SELECT md5(text) FROM read_parquet('{tmp_path}/pages.parquet', binary_as_string = TRUE)"
+    (tmp_path / "job.sql").write_text(script := f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB", "--json")
+    assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 300_000_000
+    assert assert_matches_duckdb(script, tmp_path / "output") == len(table)
+
+
+@pytest.mark.parametrize("text", ["é", "é" * 400])
+@pytest.mark.parametrize("suffix", [b"", b"\xff"])
+def test_unannotated_text_is_validated_as_in_duckdb(tmp_path, text, suffix):
+    values = [f"{text}{index}".encode() for index in range(999)] + [None, text.encode() + suffix]
+    pq.write_table(pa.table({"text": values}), tmp_path / "pages.parquet")
+    query = f"FROM read_parquet('{tmp_path}/pages.parquet', binary_as_string = true)"
+    script = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    if suffix:
+        with pytest.raises(PartitaError, match=r"(?i)utf-?8"):
+            run_script(script)
+    else:
+        run_script(script)
+        assert assert_matches_duckdb(script, tmp_path / "output") == len(values)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_lz4_pieces_equal_the_block(monkeypatch, seed):
+    monkeypatch.setattr(lz4, "_PIECE_BYTES", 1000)
+    generator = random.Random(seed)
+    runs = [generator.randbytes(generator.choice([1, 7, 300, 40_000])) * generator.choice([1, 2, 9]) for _ in range(9)]
+    block = pa.compress(content := b"".join(generator.choices(runs, k=30)), "lz4_raw")
+    decompress = functools.partial(lz4.decompress_pieces, lambda start, end: block[start:end])
+    assert b"".join(decompress(range(len(block)), len(content))) == content
+    for end, size_bytes in ((len(block) - 1, len(content)), (len(block), len(content) - 1)):
+        with pytest.raises((ValueError, LookupError)):
+            list(decompress(range(end), size_bytes))

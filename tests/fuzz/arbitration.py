@@ -15,6 +15,8 @@ from tests.fuzz.expressions import UNGUARDED
 
 ORACLE_SETTINGS = {
     "threads": 1,
+    "memory_limit": "2GB",
+    "max_temp_directory_size": "2GB",
     "autoinstall_known_extensions": False,
     "enable_external_file_cache": False,  # Seeds reuse file names.
     "disabled_optimizers": "top_n_window_elimination",  # duckdb#23677

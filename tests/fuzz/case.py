@@ -33,6 +33,8 @@ class Query:
     needs_optimizer: bool = False
     """Whether DuckDB's optimizer defines the expected values, so that a simpler plan is no evidence."""
     is_recursive: bool = False
+    needs_fallback: bool = False
+    """Whether each stage with unbounded state runs out of memory, under every seed."""
 
     def format_copy(self, directory: Path) -> str:
         return ";\n".join(

@@ -34,7 +34,7 @@ from tests.fuzz.comparison import describe_difference, read_rows
 from tests.fuzz.expressions import UNGUARDED
 from tests.fuzz.generators import create_query_source
 from tests.fuzz.queries import SETTINGS
-from tests.fuzz.scaling import emulate_mount, force_fallback, scale_estimates, shrink_buffers
+from tests.fuzz.scaling import emulate_mount, exhaust_unbounded_state, force_fallback, scale_estimates, shrink_buffers
 from tests.support.groups import force_groups
 from tests.support.in_process_cluster import FAULT_KINDS, InProcessCluster, draw_scaled_config
 from tests.support.inline import run_script
@@ -130,11 +130,17 @@ class DifferentialCheck:
         size_factor = 10**9 if query.is_recursive and seed % 3 else size_factor  # Small inputs give one task.
         buffer_divisor = generator.choice([1, 1, 1 if query.is_quadratic else 8192])
         is_remote = seed % 3 == 0
-        is_scheduled = seed % 5 < 2
+        is_scheduled = seed % 5 < 2 or query.needs_fallback
+        is_exhausted = query.needs_fallback or (is_scheduled and seed % 4 < 3)
         reproduction = f"-- {settings}, {size_factor=}, {buffer_divisor=}, {is_remote=}, {is_scheduled=}\n{script}"
         self._script_path.write_text(reproduction)
         try:
-            with scale_estimates(size_factor, generator), shrink_buffers(buffer_divisor), emulate_mount(is_remote):
+            with (
+                scale_estimates(size_factor, generator),
+                shrink_buffers(buffer_divisor),
+                emulate_mount(is_remote),
+                exhaust_unbounded_state() if is_exhausted else nullcontext(),
+            ):
                 if seed % 10 == 0 and self._run_table_jobs(query, settings, seed):
                     query, features = replace(query, is_ordered=False), {"table refresh"}
                 else:
@@ -185,6 +191,7 @@ class DifferentialCheck:
         summaries = [stage.buckets for stage in status.stages if stage.buckets]
         skew_actions = {f"skew: {item.action}" for summary in summaries for item in summary.skew_actions}
         features = _find_features(job.store.read_plan()) | ({"retained run"} if status.reused_file_count else set())
+        features.update(["bounded fallback"] if "did not fit" in (status.fallback_reason or "") else [])
         return features | skew_actions | (cluster.observations.keys() & _OBSERVED_FEATURES)
 
     def _retain_other_listing(self, cluster: InProcessCluster, request: JobRequest) -> None:

@@ -13,6 +13,7 @@ from tests.fuzz.catalog import CatalogGenerator
 from tests.fuzz.clauses import generate_clause_query
 from tests.fuzz.datasets import Relation, create_tables
 from tests.fuzz.files import FileGenerator
+from tests.fuzz.hot_groups import create_group_table, generate_group_query
 from tests.fuzz.joins import JoinGenerator, create_join_tables
 from tests.fuzz.orders import OrderGenerator
 from tests.fuzz.queries import QueryGenerator, format_names
@@ -47,6 +48,7 @@ GENERATOR_NAMES = (
     "anchors",
     "pipelines",
     "variables",
+    "groups",
 )
 _ROTATION = (*GENERATOR_NAMES, "scalars", "scalars", "scalars", "aggregates", "types", "parquet", "parquet", "joins")
 
@@ -84,6 +86,9 @@ def create_query_source(
         create_page_tables(connection, directory, dataset_generator)
         generate_steps = generate_selection_query if name == "selections" else generate_pipeline_query
         return lambda _, generator: generate_steps(directory, generator)
+    if name == "groups":
+        create_group_table(connection, directory, dataset_generator)
+        return lambda _, generator: generate_group_query(directory, generator)
     create_join_tables(connection, directory, dataset_generator)
     if name == "joins":
         return lambda _, generator: JoinGenerator(directory, generator).generate_query()

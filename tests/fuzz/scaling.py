@@ -13,8 +13,11 @@ from unittest import mock
 
 from msgspec import structs
 
+from partita.execution import runner
 from partita.model import memory, thresholds
+from partita.model.errors import TaskMemoryError
 from partita.model.memory import MemoryBudget
+from partita.model.task import QueryTask
 from partita.optimizer.distribution import ranges
 from partita.planner import fallback
 from partita.sources.estimates import SourceEstimate, estimate_source
@@ -76,6 +79,24 @@ def force_fallback() -> Iterator[None]:
         mock.patch("partita.planner.planner.find_size_limits", find_size_limits),
         mock.patch("partita.planner.planner.attach_fallback", attach_fallback),
         mock.patch("partita.scheduler.fallback._EXCHANGED_BYTES_PER_SECOND", 0),
+    ):
+        yield
+
+
+@contextmanager
+def exhaust_unbounded_state() -> Iterator[None]:
+    """Gives each operator that cannot spill a fallback plan, and makes every attempt of its stage run out of memory."""
+
+    def execute_bounded_task(task, plan, context):
+        has_fallback = plan.fallback and plan.fallback.bounds_state
+        if has_fallback and isinstance(task, QueryTask) and plan.stages[task.stage_index].has_unbounded_state:
+            raise TaskMemoryError("injected")
+        return run_task(task, plan, context)
+
+    run_task = runner._run_task
+    with (
+        mock.patch.object(thresholds, "MAX_UNSPILLED_STATE_BYTES", 0),
+        mock.patch.object(runner, "_run_task", execute_bounded_task),
     ):
         yield
 

@@ -1,8 +1,5 @@
 """Inputs that exhaust a task's memory although splitting cannot help."""
 
-import json
-
-import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -17,26 +14,13 @@ ROW_COUNT = 30_000
 ROWS = f"SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range({ROW_COUNT})"
 
 
-@mark_known_issue("DuckDB sorts the wide values that a window inspects", raises=TaskMemoryError)
+@mark_known_issue("DuckDB sorts the wide values, and a RANGE frame has no partitioned form", raises=TaskMemoryError)
 @pytest.mark.parametrize("aggregate", ["approx_top_k(text, 2)", "max([text])"])
 def test_window_aggregates_wide_text_of_a_hot_key(tmp_path, aggregate):
     run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
-    call = f"{aggregate} OVER (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"
+    call = f"{aggregate} OVER (PARTITION BY url ORDER BY id RANGE 1 PRECEDING)"
     query = f"SELECT id, md5(({call})::VARCHAR) FROM '{tmp_path}/pages.parquet'"
     run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)", memory_limit_bytes=400 << 20)
-    assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
-
-
-@mark_known_issue("an LZ4 page is decompressed whole")
-def test_lz4_page_larger_than_the_memory_limit(tmp_path):
-    with duckdb.connect() as connection:
-        table = connection.sql(ROWS).to_arrow_table()
-    pq.write_table(table, tmp_path / "pages.parquet", dictionary_pagesize_limit=1 << 30, compression="lz4")
-    query = f"SELECT id, md5(text) FROM '{tmp_path}/pages.parquet'"
-    (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
-    with expect_known_issue():
-        result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=300MB", "--json")
-        assert json.loads(result.stdout)["peak_task_memory_bytes"] <= 300_000_000  # A poll may miss the peak.
     assert len(pq.read_table(tmp_path / "output")) == ROW_COUNT
 
 

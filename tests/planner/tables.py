@@ -72,7 +72,7 @@ def scale_sources(monkeypatch: pytest.MonkeyPatch, choose_row_count: Callable[[S
 
     # The sampling rate for 10^12 rows would leave no boundary, and all rows in one range.
     monkeypatch.setattr(ranges, "_OVERSAMPLING_FACTOR", 10**7)
-    open_plan = planner.open_logical_plan
+    open_plan = planner.open_lowered_plan
     monkeypatch.setattr(
-        planner, "open_logical_plan", lambda *arguments: open_plan(*arguments[:2], resolve_scaled_source)
+        planner, "open_lowered_plan", lambda *arguments: open_plan(*arguments[:2], resolve_scaled_source)
     )

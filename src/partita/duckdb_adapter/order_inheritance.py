@@ -4,7 +4,15 @@ from dataclasses import replace
 
 from partita.duckdb_adapter.function_registry import get_properties
 from partita.ir.context import Definitions, PlanContext
-from partita.ir.expressions import AggregateCall, SortKey, WindowCall, append_orders, build_cast
+from partita.ir.expressions import (
+    AggregateCall,
+    FrameBound,
+    SortKey,
+    WindowCall,
+    WindowFrame,
+    append_orders,
+    build_cast,
+)
 from partita.ir.operators import Aggregate, Operator, extend_operator
 from partita.ir.types import DOUBLE, FLOAT
 
@@ -48,6 +56,9 @@ def inherit_window_orders(call: WindowCall, orders: tuple[SortKey, ...]) -> Wind
     if properties.window == "row" and not function.orders:
         # The function ignores its frame, and a RANGE frame with an offset permits only one sort key.
         return replace(call, orders=append_orders(call.orders, orders), frame=None)
+    if orders and (row_frame := _find_equivalent_row_frame(call)):
+        # For a function with its own ORDER BY, DuckDB keeps an index of the whole partition in memory.
+        return replace(call, orders=append_orders(call.orders, orders), frame=row_frame)
     if has_row_frame and not ranks_peers:
         return replace(call, orders=append_orders(call.orders, orders))
     if (
@@ -59,3 +70,15 @@ def inherit_window_orders(call: WindowCall, orders: tuple[SortKey, ...]) -> Wind
         function_orders = tuple(dict.fromkeys(function.orders + call.orders + orders))
         return replace(call, function=replace(function, orders=function_orders))
     return call
+
+
+def _find_equivalent_row_frame(call: WindowCall) -> WindowFrame | None:
+    """For first_value and its kin, if the result is the same whichever rows are peers."""
+    function, start = call.function, FrameBound("PRECEDING")
+    frame = call.frame or WindowFrame("RANGE", start, FrameBound("CURRENT ROW"))
+    if get_properties(function).window != "value" or function.orders or frame.start != start or frame.exclusion:
+        return None
+    if frame.end.is_unbounded or (frame.unit != "ROWS" and not call.orders and not frame.offsets):
+        return WindowFrame("ROWS", start, FrameBound("FOLLOWING"))
+    reads_first_row = function.name == "first_value" and not function.suffix and frame.end.direction == "CURRENT ROW"
+    return replace(frame, unit="ROWS") if reads_first_row else None

@@ -35,6 +35,7 @@ from partita.ir.operators import (
 from partita.ir.recursion import LocalRecursion, format_column_names, format_cte_name
 from partita.ir.types import BIGINT, INTERVAL, get_fixed_width
 from partita.ir.widths import reads_wide_value
+from partita.model import thresholds
 
 _JOIN_KEYWORDS = {"inner": "JOIN", "left": "LEFT JOIN", "full": "FULL JOIN", "semi": "SEMI JOIN", "anti": "ANTI JOIN"}
 
@@ -142,6 +143,11 @@ def _format_predicates(predicates: Sequence[Expression]) -> Iterator[str]:
     Outside a scan, DuckDB evaluates last whatever it simplifies to a comparison, but it never moves a CASE.
     """
     ordered = sorted(predicates, key=lambda predicate: can_fail(predicate) or reads_wide_value(predicate))
+    if len(ordered) > thresholds.MAX_FILTER_TERM_COUNT:
+        pruning = [predicate for predicate in ordered if _may_prune_row_groups(predicate) and not can_fail(predicate)]
+        yield from (predicate.sql for predicate in pruning[: thresholds.MAX_FILTER_TERM_COUNT])
+        yield f"CASE {' '.join(f'WHEN ({term.sql}) IS NOT TRUE THEN false' for term in ordered)} ELSE true END"
+        return
     guard_count = max((index for index, predicate in enumerate(ordered) if can_fail(predicate)), default=0)
     for guard in ordered[:guard_count]:
         if _may_prune_row_groups(guard):

@@ -4,10 +4,10 @@ from partita.duckdb_adapter.error_texts import ErrorCause, find_error_cause, rem
 from partita.duckdb_adapter.file_system import restore_paths
 from partita.execution.arrow.cursor import MISNUMBERED_ROW_MESSAGE
 from partita.execution.context import TaskContext
+from partita.execution.spill import build_disk_error
 from partita.model.errors import (
     InputFileError,
     IntegrityError,
-    LocalDiskError,
     PartitaError,
     PermanentTaskError,
     SpillLimitError,
@@ -47,4 +47,4 @@ def _classify_duckdb_error(cause: ErrorCause, message: str, context: TaskContext
 
 
 def _build_file_system_error(message: str, context: TaskContext) -> PartitaError:
-    return LocalDiskError(message) if str(context.spill_directory) in message else StorageUnavailableError(message)
+    return build_disk_error(message) if str(context.spill_directory) in message else StorageUnavailableError(message)

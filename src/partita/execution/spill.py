@@ -1,5 +1,6 @@
 """Keeps Arrow batches and wide values on the worker's local disk."""
 
+import errno
 import os
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping
@@ -9,7 +10,14 @@ from pathlib import Path
 import pyarrow as pa
 import xxhash
 
-from partita.model.errors import LocalDiskError
+from partita.model.errors import LocalDiskError, SpillLimitError
+
+_FULL_DISK_TEXTS = (os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT))
+
+
+def build_disk_error(message: str) -> LocalDiskError:
+    """message includes the text of the system call's errno, which is all that DuckDB reports of it."""
+    return (SpillLimitError if any(text in message for text in _FULL_DISK_TEXTS) else LocalDiskError)(message)
 
 
 @contextmanager
@@ -17,7 +25,7 @@ def translate_spill_errors(spill_directory: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise LocalDiskError(f"cannot spill to {spill_directory}: {error}") from error
+        raise build_disk_error(f"cannot spill to {spill_directory}: {error}") from error
 
 
 class SpillFile:

@@ -123,7 +123,7 @@ class UnmetRequirementError(PartitaError):
 
 
 class SpillLimitError(LocalDiskError):
-    """DuckDB's temporary files have reached the free space of the spill directory's disk."""
+    """The spill directory's disk or quota is full, so a smaller task or one with more memory may succeed."""
 
 
 class CorruptRecordError(PartitaError):

@@ -514,6 +514,8 @@ class Stage(Record, frozen=True):
     statement_labels: tuple[str, ...] = ()
     """In a script with tables, the statements whose work the stage does."""
     result_cache: ResultCache | None = None
+    has_unbounded_state: bool = False
+    """DuckDB cannot spill the state of one of its operators, which has a partitioned form."""
 
     @property
     def has_part_filter(self) -> bool:
@@ -639,6 +641,8 @@ class Fallback(Record, frozen=True):
     """By index of each avoided exchange of the first plan: the decoded bytes above which their estimate is invalid."""
     cost_bytes: int
     """Its additional reads cost as much as exchanging this many bytes."""
+    bounds_state: bool = False
+    """It replaces the stages with has_unbounded_state, so the job switches if one of them runs out of memory."""
 
 
 class Plan(Record, frozen=True):

@@ -23,7 +23,12 @@ MAX_VERSIONED_FILE_COUNT = 20_000
 UNION_BATCH_FILE_COUNT = 128
 """The files that one binding of a union_by_name reader adds to those that determine the schema."""
 MAX_SMALL_LIMIT_ROW_COUNT = 2048
-"""A larger ordered limit can keep its variable-width values on local disk."""
+MAX_SMALL_LIMIT_BYTES = 32 << 20
+"""An ordered limit that exceeds either can keep its variable-width values on local disk at its first failure."""
+MAX_UNSPILLED_STATE_BYTES = 4 << 20
+"""An operator that cannot spill has a fallback plan if its input can be larger. The smallest task holds this much."""
+MAX_FILTER_TERM_COUNT = 64
+"""The memory that DuckDB needs to plan a scan grows with the square of the filter terms that it receives."""
 SINGLE_SORT_BYTES = 32 << 20
 SINGLE_AGGREGATE_BYTES = 32 << 20
 """A larger input of a grouped aggregate that is not decomposable is exchanged, even if one task has all its rows."""
@@ -85,7 +90,7 @@ MIN_TEXT_VALUE_BYTES = 320
 MIN_TEXT_CHUNK_BYTES = 256 << 10
 MAX_WHOLE_PAGE_BYTES = 16 << 20
 PAGE_PIECE_BYTES = 4 << 20
-"""A larger page is decompressed in pieces, unless its codec is LZ4. Snappy has a limit of its own."""
+"""A larger page is decompressed in pieces, but Snappy and LZ4 have a limit of their own."""
 
 # Exchanges
 MAX_EXCHANGE_BLOCK_BYTES = 256 << 10

@@ -79,6 +79,7 @@ from partita.optimizer.distribution.distribution import ARBITRARY, derive_distri
 from partita.optimizer.distribution.divisibility import is_divisible_child
 from partita.optimizer.distribution.exchanges import INTERNAL_KEY_NAMES
 from partita.optimizer.distribution.fuse_exchanges import FusedExchanges, fuse_exchanges
+from partita.optimizer.distribution.unbounded_state import has_unbounded_state
 from partita.optimizer.estimates import estimate_bytes, estimate_width
 from partita.physical.column_bypass import plan_column_bypass
 from partita.physical.constant_patterns import bind_constant_patterns
@@ -369,6 +370,7 @@ class StageBuilder:
             steps=tuple(planner.steps),
             statement_labels=tuple(list_labels(_walk_own_operators(root))),
             function_names=_list_function_names(root, self.context),
+            has_unbounded_state=any(has_unbounded_state(item, self.context) for item in _walk_own_operators(root)),
         )
 
         def divide_sql(ignores_estimates: bool) -> DividedSql | None:

@@ -60,10 +60,15 @@ def walk_stage(operator: Operator, is_input: Callable[[Operator], bool]) -> Iter
 
 
 def is_large_limit(operator: Operator) -> bool:
-    """Whether operator is an ordered LIMIT of many rows, which DuckDB holds in a heap that cannot spill."""
+    """Whether operator is an ordered LIMIT of many rows or bytes, which DuckDB holds in a heap that cannot spill."""
     if not isinstance(operator, TopK) or operator.keys or not operator.orders:
         return False
-    return isinstance(operator, _Sort) or operator.count + operator.offset > thresholds.MAX_SMALL_LIMIT_ROW_COUNT
+    row_count = operator.count + operator.offset
+    return (
+        isinstance(operator, _Sort)
+        or row_count > thresholds.MAX_SMALL_LIMIT_ROW_COUNT
+        or row_count * sum(attribute.width for attribute in operator.attributes) > thresholds.MAX_SMALL_LIMIT_BYTES
+    )
 
 
 def find_sorted_operands(steps: Iterable[Operator]) -> set[Attribute]:
@@ -127,7 +132,7 @@ class _Rewriter:
     def rewrite_operator(self) -> Operator:
         match operator := self._original:
             case Aggregate():
-                return replace(operator, calls={a: self._rewrite_function(a, f) for a, f in operator.calls.items()})
+                return self._rewrite_aggregate(operator)
             case Window():
                 calls = {
                     result: replace(
@@ -142,6 +147,17 @@ class _Rewriter:
                 orders = self._rewrite_orders(operator.orders)
                 return replace(operator, keys=self._rewrite_keys(operator.keys), orders=orders)
         return operator
+
+    def _rewrite_aggregate(self, aggregate: Aggregate) -> Aggregate:
+        """A key that another attribute replaces becomes the result of a call."""
+        calls = {result: self._rewrite_function(result, call) for result, call in aggregate.calls.items()}
+        keys = self._rewrite_keys(aggregate.keys)
+        for original, key in zip(aggregate.keys, keys, strict=True):
+            if key != original:
+                reference = self._define_reference(original, is_ordered=False)
+                calls[original] = AggregateCall("first", (reference,), original.type)
+                self.references.add(original)
+        return replace(aggregate, keys=keys, calls=calls)
 
     def _define_reference(self, value: Expression, *, is_ordered: bool) -> Attribute:
         self.references.add(attribute := self._define_attribute(value))
@@ -208,9 +224,8 @@ class _Rewriter:
 def _find_carried_attributes(operator: Operator, ignores_estimates: bool = False) -> set[Attribute]:
     """Returns the wide attributes that operator holds in memory, and that references can replace."""
     holds_rows = (
-        isinstance(operator, Window | Join)
-        or (isinstance(operator, Aggregate) and not operator.is_partial)
-        or (isinstance(operator, TopK) and operator.keys)
+        isinstance(operator, Window | Join | Aggregate)
+        or (isinstance(operator, TopK) and (operator.keys or (operator.orders and ignores_estimates)))
         or is_large_limit(operator)
     )
     inputs = [attribute for child in operator.children for attribute in child.attributes] if holds_rows else []
@@ -248,7 +263,8 @@ def _describe_step(
     children = [Project(child, (*child.attributes, *definitions), definitions) for child in operator.children]
     calls = operator.calls if isinstance(operator, Window | Aggregate) else {}
     # A result may have the id of the input that it selects, whose values another call may still read.
-    input_references = (rewriter.references - calls.keys()) | carried
+    results = rewritten.calls.keys() if isinstance(rewritten, Window | Aggregate) else ()
+    input_references = rewriter.references.difference(results) | carried
     stored = {
         child: StoredRelation(
             f"{relation}_input_{index}",

@@ -59,6 +59,9 @@ def format_plan(plan: Plan) -> str:
     lines += [f"Note: {note}" for note in plan.notes]
     for index, size in plan.fallback.size_limits.items() if plan.fallback else ():
         lines += [f"Note: If exchange {index} exceeds {format_size(size)}, the job may switch to a fallback plan"]
+    if plan.fallback and plan.fallback.bounds_state:
+        stage_indexes = " or ".join(str(index) for index, stage in enumerate(plan.stages) if stage.has_unbounded_state)
+        lines += [f"Note: If stage {stage_indexes} runs out of memory, the job switches to a fallback plan"]
     return _PROBE.sub("", "\n".join(lines).rstrip())
 
 

@@ -5,9 +5,11 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from partita.ir.context import PlanContext
 from partita.ir.operators import Shuffle
 from partita.model import thresholds
 from partita.model.plan import ExchangeInput, Fallback, Plan
+from partita.model.recursion import find_loops
 from partita.optimizer.costs import SHUFFLE_COST_PER_BYTE
 from partita.optimizer.estimates import estimate_unfiltered_bytes, estimate_width
 from partita.physical.builder import StageBuilder
@@ -28,10 +30,15 @@ def find_size_limits(builder: StageBuilder) -> dict[int, tuple[Shuffle, int]]:
     return limits
 
 
+def has_same_inputs(context: PlanContext, other: PlanContext) -> bool:
+    """Whether each source index means the same files in both, although each has pruned its own partitions."""
+    return all(getattr(context, name) == getattr(other, name) for name in ("sources", "listings", "excluding_keys"))
+
+
 def attach_fallback(
     plan: Plan, limits: Mapping[int, tuple[Shuffle, int]], other: Plan, other_builder: StageBuilder
 ) -> Plan:
-    """Returns plan unchanged unless other avoids one of the exchanges in limits."""
+    """Returns plan unchanged unless other bounds its state, or avoids one of the exchanges in limits."""
     # Both plans use the same snapshot tasks, which depend on the sources and on limited scans.
     has_row_limit = any(stage.row_limit is not None for stage in (*plan.stages, *other.stages))
     if has_row_limit or (other.sources, other.sink) != (plan.sources, plan.sink):
@@ -40,12 +47,13 @@ def attach_fallback(
     size_limits = {
         index: limit
         for index, (shuffle, limit) in limits.items()
-        if (widest := max(shuffle.attributes, key=attrgetter("width"), default=None))
+        if not find_loops(other)  # A recursion in stages permits fewer iterations.
+        and (widest := max(shuffle.attributes, key=attrgetter("width"), default=None))
         and (shuffle.kind == "broadcast", widest.name) not in kept
     }
     cost_bytes = int(max(_estimate_decoded_bytes(other) - _estimate_decoded_bytes(plan), 0) / SHUFFLE_COST_PER_BYTE)
-    fallback = Fallback(other.exchanges, other.stages, size_limits, cost_bytes)
-    return replace(plan, fallback=fallback) if size_limits else plan
+    fallback = Fallback(other.exchanges, other.stages, size_limits, cost_bytes, other_builder.context.bounds_state)
+    return replace(plan, fallback=fallback) if size_limits or fallback.bounds_state else plan
 
 
 def _estimate_decoded_bytes(plan: Plan) -> float:

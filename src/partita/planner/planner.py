@@ -93,7 +93,7 @@ from partita.physical.call_stages import separate_calls
 from partita.physical.compression import compress_exchanges
 from partita.physical.function_positions import pass_positions_to_functions
 from partita.physical.retention import choose_state_policy, remove_fixed_retention
-from partita.planner.fallback import attach_fallback, find_size_limits
+from partita.planner.fallback import attach_fallback, find_size_limits, has_same_inputs
 from partita.planner.generated_sources import describe_generator
 from partita.planner.retained_scans import insert_retainable_exchanges
 from partita.planner.sinks import (
@@ -202,25 +202,35 @@ def plan_job(
 
 
 def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, state_policy: StatePolicy) -> PlannedJob:
-    with open_logical_plan(script, settings, resolve) as (root, bound, context):
+    with open_lowered_plan(script, settings, resolve) as (lowered_root, bound, context):
         context.reuses_state = state_policy == "reuse"
         context.uses_cache = state_policy != "off" and settings.uses_state
+        bounded_context = replace(context.copy_state(), bounds_state=True)
+        root = _apply_rules(NORMALIZING_RULES, lowered_root, context)
         members = {item.member_index: item for item in list_member_branches(root) if isinstance(item, Output)}
-        root = sample_files(root, context)
         table = TablePlanner(script, context) if settings.table else None
-        if table and isinstance(root, Output):
-            root = replace(root, orders=())  # A table has no row order.
-        unmeasured_root = _apply_pruned_rules(RULES, root, context)
+        unmeasured_root = _apply_size_rules(root, context)
         fallback_context = context.copy_without_filters()
         root = _apply_pruned_rules([measure_plan], unmeasured_root, context)
         assert isinstance(root, Output)
         assembler = _Assembler(script, bound, list(members.values()), state_policy)
         if table and (table_root := table.plan_rows(root)):
-            root = _apply_rules(TABLE_RULES, separate_calls(table_root, context, state_policy), context)
+            root = _apply_table_rules(table_root, context, state_policy)
         else:
             root = _place_exchanges(root, context, state_policy)
         plan, builder = assembler.build_plan(root, context)
-        if not table and not find_loops(plan) and (limits := find_size_limits(builder)):
+        limits = {} if table or find_loops(plan) else find_size_limits(builder)
+        if not context.has_fixed_plan and any(stage.has_unbounded_state for stage in plan.stages):
+            with suppress(UnsupportedQueryError):
+                root = _apply_size_rules(
+                    _apply_rules(NORMALIZING_RULES, lowered_root, bounded_context), bounded_context
+                )
+                if has_same_inputs(bounded_context, fallback_context):
+                    bounded_context = bounded_context.copy_without_filters()
+                    root = _place_fallback_exchanges(root, table, bounded_context, state_policy)
+                    other = assembler.build_plan(root, bounded_context, builder.source_indexes)
+                    plan = attach_fallback(plan, limits, *other)
+        if limits and plan.fallback is None:
             with suppress(UnsupportedQueryError):
                 root = _place_exchanges(unmeasured_root, fallback_context, state_policy)
                 other = assembler.build_plan(root, fallback_context, builder.source_indexes)
@@ -230,6 +240,26 @@ def _plan_job(script: Script, settings: JobSettings, resolve: SourceResolver, st
         for source, listing in zip(bound.sources, bound.listings, strict=True):
             job = add_key_checks(job, source, listing, context.excluding_keys)
         return PlannedJob(job.plan, job.listings, bound.variable_files, bound.variable_hashes)
+
+
+def _apply_size_rules(root: Operator, context: PlanContext) -> Operator:
+    root = sample_files(root, context)
+    if context.settings.table and isinstance(root, Output):
+        root = replace(root, orders=())  # A table has no row order.
+    return _apply_pruned_rules(RULES, root, context)
+
+
+def _apply_table_rules(root: Operator, context: PlanContext, state_policy: StatePolicy) -> Operator:
+    return _apply_rules(TABLE_RULES, separate_calls(root, context, state_policy), context)
+
+
+def _place_fallback_exchanges(
+    root: Operator, table: TablePlanner | None, context: PlanContext, state_policy: StatePolicy
+) -> Operator:
+    assert isinstance(root, Output)
+    if table and (table_root := table.plan_fallback_rows(root, context)):
+        return _apply_table_rules(table_root, context, state_policy)
+    return _place_exchanges(root, context, state_policy)
 
 
 def _place_exchanges(root: Operator, context: PlanContext, state_policy: StatePolicy) -> Operator:
@@ -243,6 +273,15 @@ def open_logical_plan(
     script: Script, settings: JobSettings, resolve: SourceResolver = resolve_source
 ) -> Iterator[tuple[Operator, BoundScript, PlanContext]]:
     """Yields the normalized operators, without Shuffles."""
+    with open_lowered_plan(script, settings, resolve) as (root, bound, context):
+        yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
+
+
+@contextmanager
+def open_lowered_plan(
+    script: Script, settings: JobSettings, resolve: SourceResolver
+) -> Iterator[tuple[Operator, BoundScript, PlanContext]]:
+    """Yields the operators before the first rule."""
     has_settings = any(statement.kind == "setting" for statement in script.setup_statements)
     with (
         borrow_database(is_reusable=not has_settings and not script.functions) as connection,
@@ -280,7 +319,7 @@ def open_logical_plan(
         root = build_member_root(outputs) if script.members else outputs[0]
         check_round_trip(reader, binder)
         context.has_fixed_plan = bool(settings.shard_count) and (not tables or combines_input_rows(root, context))
-        yield _apply_rules(NORMALIZING_RULES, root, context), bound, context
+        yield root, bound, context
 
 
 def _list_try_function_names(values: Iterable[Expression]) -> tuple[str, ...]:

@@ -67,6 +67,7 @@ class JobRun:
         self.error: JobError | None = None
         self._delayed_error: JobError | None = None
         self._failure_deadline = 0.0
+        self._fallback_reason: str | None = None
         self.started_at = context.now
         self.first_started_at = context.now
         """Unlike started_at, it can precede a takeover or a reload."""
@@ -438,7 +439,7 @@ class JobRun:
             self.requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
 
     def _request_fallback(self) -> bool:
-        if reason := find_fallback_reason(self.graph, self.planner.slot_count):
+        if reason := self._fallback_reason or find_fallback_reason(self.graph, self.planner.slot_count):
             self.requests.issue(CommitFallback(self.spec.job_id, reason), self._context.now)
         return reason is not None
 
@@ -480,6 +481,8 @@ class JobRun:
                 self.planner.commit_split(task, children)
             case retry_policy.SkipFiles(defects):
                 self._bad_files.add_task(task, defects)
+            case retry_policy.UseFallback(reason):
+                self._fallback_reason = reason
             case retry_policy.Fail(message):
                 stage = self.graph.plan.stages[task.task_set.plan_index] if task.task_set.kind == "query" else None
                 if stage and stage.statement_labels:

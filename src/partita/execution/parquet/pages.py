@@ -16,7 +16,7 @@ from partita.execution.parquet import thrift
 from partita.files.interface import PAGE_BYTES
 
 DATA_PAGE, DICTIONARY_PAGE, DATA_PAGE_V2 = 0, 2, 3
-PLAIN, RLE = 0, 3
+PLAIN, RLE, DELTA_LENGTH, DELTA = 0, 3, 6, 7
 DICTIONARY_ENCODINGS = (2, 8)
 CODECS = {
     "UNCOMPRESSED": None,

@@ -4,7 +4,6 @@ The block is a sequence of elements: literals, and copies of earlier output. Any
 a literal with the output that precedes it.
 """
 
-import io
 from collections.abc import Iterator
 
 import cramjam
@@ -21,24 +20,8 @@ _LONG_LITERAL_TAG = 63 << 2
 """A length of four bytes follows."""
 
 
-class SnappyReader(io.RawIOBase):
-    """read and readinto raise ValueError for corrupt content."""
-
-    def __init__(self, read_range: RangeReader, body: range, size_bytes: int) -> None:
-        self._pieces = _decompress_pieces(read_range, body, size_bytes)
-        self._piece = memoryview(b"")
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
-        self._piece = self._piece or next(self._pieces, self._piece)
-        count = min(len(buffer), len(self._piece))
-        buffer[:count], self._piece = self._piece[:count], self._piece[count:]
-        return count
-
-
-def _decompress_pieces(read_range: RangeReader, body: range, size_bytes: int) -> Iterator[memoryview]:
+def decompress_pieces(read_range: RangeReader, body: range, size_bytes: int) -> Iterator[memoryview]:
+    """Raises ValueError for corrupt content."""
     header = read_range(body.start, min(body.start + _MAX_TAG_BYTES, body.stop)).to_pybytes()
     stated_bytes, header_bytes = thrift.read_varint(header, 0)
     offset, window, remaining_bytes = body.start + header_bytes, b"", size_bytes

@@ -1,6 +1,6 @@
 """Decodes a chunk of long strings or blobs into views of its decompressed pages, so that no value is copied.
 
-It handles the plain and dictionary encodings of a column that is not nested. For anything else, and for corrupt
+It handles the plain, dictionary and delta encodings of a column that is not nested. For anything else, and for corrupt
 content, it raises ValueError, LookupError or OSError.
 """
 
@@ -19,15 +19,20 @@ from partita.execution.arrow.fingerprint import NULL_ENDS, gather_ends
 from partita.execution.arrow.row_sizes import cut_by_size
 from partita.execution.arrow.string_views import build_views, get_unaligned_words, take_views
 from partita.execution.context import TaskContext
-from partita.execution.parquet import pages
+from partita.execution.parquet import lz4, pages, snappy
+from partita.execution.parquet.delta_encodings import read_delta_values
 from partita.execution.parquet.pages import LENGTH_BYTES, decode_runs
-from partita.execution.parquet.snappy import SnappyReader
+from partita.execution.parquet.piece_reader import PieceReader
 from partita.execution.spill import ValueFile, parse_reference_length
 from partita.model import thresholds
 
 ENCODINGS = frozenset({"PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"})
-_MEMORY_PER_SNAPPY_PAGE_BYTE = 6
-"""SnappyReader is far slower than a library, so it reads only the pages that would endanger the memory limit."""
+DELTA_ENCODINGS = frozenset({"DELTA_LENGTH_BYTE_ARRAY", "DELTA_BYTE_ARRAY"})
+"""PyArrow decodes these faster, but each page whole."""
+_PIECE_DECOMPRESSORS = {"snappy": snappy.decompress_pieces, "lz4_raw": lz4.decompress_pieces}
+_MEMORY_PER_PAGE_BYTE = 6
+"""The _PIECE_DECOMPRESSORS are far slower than a library, so they get only pages that endanger the memory limit."""
+_BUFFER_BYTES = 256 << 10
 _HEADER_READ_BYTES = 12 << 10
 """PyArrow stores the least and the greatest value in a page header, each of up to 4 KiB."""
 _Values = tuple[pa.Array, np.ndarray]
@@ -115,6 +120,8 @@ def _decode_data_page(
         bit_width = stream.read(1)[0]
         indexes = decode_runs(stream.read(header.uncompressed_bytes), bit_width, len(valid_indexes))
         pieces = read_entries(indexes)
+    elif header.encoding in (pages.DELTA_LENGTH, pages.DELTA):
+        pieces = _decode_values(read_delta_values(stream, len(valid_indexes), header.encoding == pages.DELTA))
     else:
         raise ValueError(f"the page has encoding {header.encoding}")
     start = value_count = 0
@@ -132,15 +139,33 @@ def _decode_data_page(
 def _open_values(
     read_range: RangeReader, memory_limit_bytes: int, body: range, codec: str | None, size_bytes: int
 ) -> pa.NativeFile:
-    if codec is None or not body:
+    if not body or (codec is None and len(body) <= thresholds.MAX_WHOLE_PAGE_BYTES):
         return pa.BufferReader(bytearray(read_range(body.start, body.stop)))
-    if codec == "snappy" and size_bytes > memory_limit_bytes // _MEMORY_PER_SNAPPY_PAGE_BYTE:
-        return pa.PythonFile(io.BufferedReader(SnappyReader(read_range, body, size_bytes)), "r")
-    if size_bytes <= thresholds.MAX_WHOLE_PAGE_BYTES or codec in ("snappy", "lz4_raw"):
+    if codec in _PIECE_DECOMPRESSORS and is_too_large(size_bytes, memory_limit_bytes):
+        pieces = _PIECE_DECOMPRESSORS[codec](read_range, body, size_bytes)
+        return pa.PythonFile(io.BufferedReader(PieceReader(pieces)), "r")
+    if codec and (size_bytes <= thresholds.MAX_WHOLE_PAGE_BYTES or codec in _PIECE_DECOMPRESSORS):
         return pa.BufferReader(pages.decompress_page(read_range(body.start, body.stop), size_bytes, codec))
     file = VirtualFile(read_range, body.stop)
     file.seek(body.start)
-    return pa.CompressedInputStream(pa.PythonFile(file, "r"), codec)
+    stream = pa.PythonFile(file, "r")
+    return pa.CompressedInputStream(stream, codec) if codec else pa.BufferedInputStream(stream, _BUFFER_BYTES)
+
+
+def is_too_large(size_bytes: float, memory_limit_bytes: int) -> bool:
+    """Whether a page of this size should be decoded in pieces, even if that is slower."""
+    return size_bytes > memory_limit_bytes // _MEMORY_PER_PAGE_BYTE
+
+
+def _decode_values(values: Iterable[bytes]) -> Iterator[_Values]:
+    content, count = bytearray(), 0
+    for value in values:
+        content += len(value).to_bytes(LENGTH_BYTES, "little") + value
+        count += 1
+        if len(content) >= thresholds.PAGE_PIECE_BYTES:
+            yield from _decode_plain(pa.BufferReader(content), count)
+            content, count = bytearray(), 0
+    yield from _decode_plain(pa.BufferReader(content), count)
 
 
 def _decode_plain(stream: pa.NativeFile, value_count: int) -> Iterator[_Values]:

@@ -18,6 +18,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from partita.duckdb_adapter.file_system import VirtualFile
+from partita.duckdb_adapter.reader_options import evaluate_option
 from partita.execution.arrow.batches import distribute_indexes, measure_batch, zip_batches
 from partita.execution.arrow.row_sizes import cut_by_size
 from partita.execution.arrow.string_views import (
@@ -30,7 +31,7 @@ from partita.execution.arrow.string_views import (
 from partita.execution.context import TaskContext
 from partita.execution.ledger import check_equal
 from partita.execution.parquet.page_selection import PageSelection
-from partita.execution.parquet.schema import ParquetSchema
+from partita.execution.parquet.schema import ParquetSchema, SchemaNode
 from partita.execution.parquet.types import can_pyarrow_read, convert_array, get_parquet_type, merge_leaves
 from partita.execution.scan.decoded_digests import DecodedDigests
 from partita.execution.scan.parquet_file import ParquetFile
@@ -82,6 +83,8 @@ class Decoder:
         self.batch_bytes = group_bytes if has_views else self._decoded_bytes
         self._max_batch_bytes = self.batch_bytes * 3 // 2
         self._has_supported_options = source.options.keys() <= _PYARROW_OPTIONS
+        connection = session.get_cursor("scan").connection
+        self._converts_blobs = bool(evaluate_option(connection, source.options, "binary_as_string", "BOOLEAN"))
         self._pyarrow_fields = {
             name: field
             for name, field in transport.plain_fields.items()
@@ -95,9 +98,15 @@ class Decoder:
             nodes = file.schema.root.children
             fields = self._pyarrow_fields if file.schema.has_unique_names else {}
             self._pyarrow_names[file.schema] = frozenset(
-                node.name for node in nodes if node.name in fields and can_pyarrow_read(node, fields[node.name])
+                node.name for node in nodes if node.name in fields and self._has_exact_type(node, fields[node.name])
             )
         return self._pyarrow_names[file.schema]
+
+    def _has_exact_type(self, node: SchemaNode, field: pa.Field) -> bool:
+        """Converting blobs to strings validates them, so DuckDB decides about any that are not UTF-8."""
+        is_converted = self._converts_blobs and pa.types.is_large_string(field.type)
+        is_blob = is_converted and can_pyarrow_read(node, field.with_type(pa.large_binary()))
+        return is_blob or can_pyarrow_read(node, field)
 
     def can_select_pages(self, file: ParquetFile, column_name: str) -> bool:
         """The leaves of a column have different page boundaries, and DuckDB cannot decode them one by one."""

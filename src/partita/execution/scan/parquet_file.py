@@ -225,7 +225,9 @@ class ParquetFile(ABC):
                     decoded_bytes = max(decoded_bytes, value_count * entry_bytes)
         is_wide = decoded_bytes >= max(thresholds.MIN_TEXT_VALUE_BYTES * value_count, thresholds.MIN_TEXT_CHUNK_BYTES)
         codec = metadata.compression
-        is_text = is_wide and codec in CODECS and {*metadata.encodings} <= text_reader.ENCODINGS
+        is_large = text_reader.is_too_large(metadata.total_uncompressed_size, self._context.memory_limit_bytes)
+        encodings = text_reader.ENCODINGS | text_reader.DELTA_ENCODINGS if is_large else text_reader.ENCODINGS
+        is_text = is_wide and codec in CODECS and {*metadata.encodings} <= encodings
         decoded_bytes = max(decoded_bytes, _VALUE_BYTES * value_count)
         return ColumnChunk(
             column_name,

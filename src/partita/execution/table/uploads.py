@@ -16,7 +16,7 @@ import xxhash
 from msgspec.structs import replace
 
 from partita.execution.context import TaskContext
-from partita.execution.spill import translate_spill_errors
+from partita.execution.spill import build_disk_error, translate_spill_errors
 from partita.files.s3 import client
 from partita.files.streams import open_stream
 from partita.model.errors import LocalDiskError, PermanentTaskError, StorageUnavailableError
@@ -43,7 +43,7 @@ def run_and_upload(
                 list(pool.map(transfer, files, urls, [context] * len(files)))
         except OSError as error:
             if not str(error.filename).startswith(sink.path):
-                raise LocalDiskError(f"cannot use the spill directory {context.spill_directory}: {error}") from error
+                raise build_disk_error(f"cannot use the spill directory {context.spill_directory}: {error}") from error
             error_type = PermanentTaskError if error.errno == errno.EACCES else StorageUnavailableError
             raise error_type(f"cannot write the table file {error.filename}: {error.strerror}") from error
 

@@ -1,4 +1,4 @@
-"""Computes an exact quantile or the mode of a large input from the counts of its distinct values."""
+"""Computes an exact quantile, mode, mad or entropy of a large input from the counts of its distinct values."""
 
 from dataclasses import replace
 
@@ -20,9 +20,22 @@ from partita.ir.expressions import (
 )
 from partita.ir.operators import Aggregate, Filter, Join, Operator, Project, TopK, Window, transform_bottom_up
 from partita.ir.sharing import copy_operator, make_repeatable
-from partita.ir.types import BIGINT, BLOB, BOOLEAN, DOUBLE, HUGEINT, INTERVAL, ListType, is_nested
-from partita.optimizer.estimates import is_provably_small
+from partita.ir.types import (
+    BIGINT,
+    BLOB,
+    BOOLEAN,
+    DOUBLE,
+    FLOAT,
+    HUGEINT,
+    INTERVAL,
+    DataType,
+    DecimalType,
+    ListType,
+    is_nested,
+)
+from partita.optimizer.distribution.partitioned_forms import build_group_keys, needs_partitioned_form
 
+_MAX_SHORT_DECIMAL_PRECISION, _MAX_DECIMAL_PRECISION = 18, 38
 _MIDDLE_RANKS = ("({0} + 1) // 2", "CASE WHEN {0} % 2 = 0 THEN {0} // 2 + 1 END")
 """An odd row count {0} selects one value, because interpolating a value with itself can change it."""
 _QUANTILE_RANK = "greatest(1, {0} - floor({0} - {0} * {1}))"
@@ -34,6 +47,8 @@ _INTERPOLATION = (
 )
 """DuckDB's formula for a DOUBLE result, from the fractional index {0} and the values {1} and {2} on either side.
 DuckDB's build fuses a multiplication with the addition. list_inner_product rounds alike, and * and + do not."""
+_STEP_INTERPOLATION = "list_inner_product([{1}::DOUBLE, {2}::DOUBLE - {1}::DOUBLE], [1, {0} - floor({0})])"
+"""Its formula for a FLOAT, and for the unscaled value of a DECIMAL."""
 
 
 def rank_global_quantiles(root: Operator, context: PlanContext) -> Operator:
@@ -44,33 +59,45 @@ def rank_global_quantiles(root: Operator, context: PlanContext) -> Operator:
 
 
 def _rewrite_aggregate(aggregate: Aggregate, context: PlanContext) -> Operator:
-    if aggregate.keys or is_provably_small(aggregate.child, context):
+    holistic_calls = {result: call for result, call in aggregate.calls.items() if is_computable_from_counts(call)}
+    if not holistic_calls or not needs_partitioned_form(aggregate, context, is_unbounded=True):
         return aggregate
-    quantiles = {result: call for result, call in aggregate.calls.items() if _is_supported(call)}
-    if not quantiles:
-        return aggregate
-    rows = make_repeatable(aggregate.child, context)
-    others = {result: call for result, call in aggregate.calls.items() if result not in quantiles}
-    operator: Operator = Aggregate(rows, (), others)
-    for result, call in quantiles.items():
-        quantile, mapping = copy_operator(_compute_call(rows, result, call, context), context)
-        operator = Project(Join(operator, quantile, "inner"), (*operator.attributes, result), {result: mapping[result]})
+    rows, keys = make_repeatable(aggregate.child, context), aggregate.keys
+    others = {result: call for result, call in aggregate.calls.items() if result not in holistic_calls}
+    operator: Operator = Aggregate(rows, keys, others, label=aggregate.label)
+    for result, call in holistic_calls.items():
+        values, mapping = copy_operator(_compute_call(rows, keys, result, call, context), context)
+        join = Join(operator, values, "left" if keys else "inner", keys=build_group_keys(keys, mapping))
+        value: Expression = mapping[result]
+        if call.name == "entropy":
+            value = build_formula("coalesce({0}, 0)", [value], DOUBLE)
+        operator = Project(join, (*operator.attributes, result), {result: value})
     return operator
 
 
-def _is_supported(call: AggregateCall) -> bool:
+def is_computable_from_counts(call: AggregateCall) -> bool:
     if call.is_distinct or (call.orders and call.name != "mode"):
         return False
     if not call.arguments or not isinstance(call.arguments[0], Attribute):
         return False
     value_type = call.arguments[0].type
-    if call.name != "mode" and value_type != INTERVAL and is_normalized_for_sorting(value_type):
+    if call.name in ("mode", "entropy"):
+        return True
+    if value_type != INTERVAL and is_normalized_for_sorting(value_type):
         return False
-    is_continuous = call.name == "quantile_cont" and call.type in (DOUBLE, ListType(DOUBLE))
+    if call.name == "mad":
+        return call.type == value_type
+    result_type = _get_element_type(call)
+    is_short_decimal = isinstance(result_type, DecimalType) and result_type.precision <= _MAX_SHORT_DECIMAL_PRECISION
+    is_continuous = call.name == "quantile_cont" and (result_type in (DOUBLE, FLOAT) or is_short_decimal)
     if call.name in ("quantile", "quantile_disc") or is_continuous:
         quantiles = _list_quantiles(call)
         return bool(quantiles) and not any(is_nested(quantile.type) for quantile in quantiles)
-    return call.name in ("median", "mode")
+    return call.name == "median"
+
+
+def _get_element_type(call: AggregateCall) -> DataType:
+    return call.type.element if isinstance(call.type, ListType) else call.type
 
 
 def _list_quantiles(call: AggregateCall) -> tuple[Expression, ...]:
@@ -80,32 +107,67 @@ def _list_quantiles(call: AggregateCall) -> tuple[Expression, ...]:
     return call.arguments[1:]
 
 
-def _compute_call(rows: Operator, result: Attribute, call: AggregateCall, context: PlanContext) -> Operator:
+def _compute_call(
+    rows: Operator, keys: tuple[Attribute, ...], result: Attribute, call: AggregateCall, context: PlanContext
+) -> Operator:
+    """Returns keys and result. With keys, a group without a value has no row."""
     value = call.arguments[0]
     assert isinstance(value, Attribute)
+    if call.name == "mad":
+        rows, deviation = _define_deviation(rows, keys, call, context)
+        median, median_call = context.copy_attribute(deviation), replace(call, name="median", type=deviation.type)
+        medians = _compute_call(rows, keys, median, replace(median_call, arguments=(deviation,)), context)
+        return Project(medians, (*keys, result), {result: build_cast(median, result.type)})
     count_call = AggregateCall("count_star", (), BIGINT)
     count = context.create_attribute("value_count", count_call)
     predicates = (build_null_test(value, is_null=False), *([call.filter] if call.filter else []))
-    counts = Aggregate(Filter(rows, predicates), (value,), {count: count_call})
+    counts = Aggregate(Filter(rows, predicates), tuple(dict.fromkeys((*keys, value))), {count: count_call})
+    if call.name == "entropy":
+        return _compute_entropy(counts, keys, result, context)
     if call.name == "mode":
         tie_breaker = value
         if call.orders:
             first_key = AggregateCall("min", (build_sort_key(call.orders),), BLOB)
             tie_breaker = context.create_attribute("first_key", first_key)
             counts = replace(counts, calls={**counts.calls, tie_breaker: first_key})
-        most_frequent = TopK(counts, (), (SortKey(count, is_descending=True), SortKey(tie_breaker)), 1)
-        return Aggregate(most_frequent, (), {result: AggregateCall("first", (value,), value.type)})
+        most_frequent = TopK(counts, keys, (SortKey(count, is_descending=True), SortKey(tie_breaker)), 1)
+        return Aggregate(most_frequent, keys, {result: AggregateCall("first", (value,), value.type)})
     # A negative quantile counts from the end, and so does -0.0.
     signs = [context.engine.evaluate_expression(f"signbit({q.sql}::DOUBLE)") for q in _list_quantiles(call)]
-    values = _RankedValues(counts, SortKey(value, is_descending=any(signs)), context)
+    values = _RankedValues(counts, keys, SortKey(value, is_descending=any(signs)), context)
     final_value = build_formula("{0}", [_build_quantiles(call, values)], result.type)
-    return Project(values.build_operator(), (result,), {result: final_value})
+    return Project(values.build_operator(), (*keys, result), {result: final_value})
+
+
+def _define_deviation(
+    rows: Operator, keys: tuple[Attribute, ...], call: AggregateCall, context: PlanContext
+) -> tuple[Operator, Attribute]:
+    """Adds the distance of each value from the median of its group."""
+    median_call = replace(call, name="median")
+    median = context.create_attribute("median", median_call)
+    medians, mapping = copy_operator(_compute_call(rows, keys, median, median_call, context), context)
+    value_type = call.type
+    if isinstance(value_type, DecimalType):
+        value_type = replace(value_type, precision=min(value_type.precision + 1, _MAX_DECIMAL_PRECISION))
+    operands = [build_cast(operand, value_type) for operand in (call.arguments[0], mapping[median])]
+    join = Join(rows, medians, "inner", keys=build_group_keys(keys, mapping))
+    return context.define_attribute(join, "deviation", build_formula("abs({0} - {1})", operands, value_type))
+
+
+def _compute_entropy(
+    counts: Aggregate, keys: tuple[Attribute, ...], result: Attribute, context: PlanContext
+) -> Operator:
+    total_call = AggregateCall("sum", tuple(counts.calls), HUGEINT)
+    total = context.create_attribute("total", total_call)
+    term = build_formula("{0} / {1}::DOUBLE * log2({1}::DOUBLE / {0})", [*counts.calls, total], DOUBLE)
+    rows, attribute = context.define_attribute(Window(counts, keys, {total: WindowCall(total_call, ())}), "term", term)
+    return Aggregate(rows, keys, {result: AggregateCall("sum", (attribute,), DOUBLE)})
 
 
 class _RankedValues:
     """Selects values by their rank, in one aggregate over the running count of the distinct values."""
 
-    def __init__(self, counts: Aggregate, order: SortKey, context: PlanContext) -> None:
+    def __init__(self, counts: Aggregate, keys: tuple[Attribute, ...], order: SortKey, context: PlanContext) -> None:
         self._order, self._context = order, context
         sum_call = AggregateCall("sum", tuple(counts.calls), HUGEINT)
         self._last_rank, self._total = (context.create_attribute(name, sum_call) for name in ("last_rank", "total"))
@@ -115,7 +177,7 @@ class _RankedValues:
             rows, key = context.define_attribute(counts, "sort_key", normalized)
             order = replace(order, attribute=key)
         calls = {self._last_rank: WindowCall(sum_call, (order,)), self._total: WindowCall(sum_call, ())}
-        self._window = Window(rows, (), calls)
+        self._window = Window(rows, keys, calls)
         self._conditions = Definitions(context)
         self.row_count = context.copy_attribute(self._total)
         """NULL if there is no row."""
@@ -131,24 +193,34 @@ class _RankedValues:
         return result
 
     def build_operator(self) -> Operator:
-        return Aggregate(self._conditions.extend(self._window), (), self._calls)
+        return Aggregate(self._conditions.extend(self._window), self._window.keys, self._calls)
 
 
 def _build_quantiles(call: AggregateCall, values: _RankedValues) -> Expression:
     if call.name == "median":
         middle = [values.select_value(build_formula(rank, [values.row_count], BIGINT)) for rank in _MIDDLE_RANKS]
         return build_formula("list_aggregate([{0}, {1}], 'median')", middle, call.type)
-    results = [_build_quantile(call.name, quantile, values) for quantile in _list_quantiles(call)]
+    results = [_build_quantile(call, quantile, values) for quantile in _list_quantiles(call)]
     if not is_nested(call.arguments[1].type):
         return results[0]
     result_list = build_call("list_value", results, call.type)
     return build_formula("CASE WHEN {0} IS NOT NULL THEN {1} END", [values.row_count, result_list], call.type)
 
 
-def _build_quantile(function_name: str, quantile: Expression, values: _RankedValues) -> Expression:
+def _build_quantile(call: AggregateCall, quantile: Expression, values: _RankedValues) -> Expression:
     arguments = [build_cast(values.row_count, BIGINT), build_call("abs", [quantile], quantile.type)]
-    if function_name != "quantile_cont":
+    if call.name != "quantile_cont":
         return values.select_value(build_formula(_QUANTILE_RANK, arguments, BIGINT))
     index = build_formula(_CONTINUOUS_INDEX, arguments, DOUBLE)
     ranks = (build_formula(template, [index], BIGINT) for template in ("floor({0}) + 1", "ceil({0}) + 1"))
-    return build_formula(_INTERPOLATION, [index, *map(values.select_value, ranks)], DOUBLE)
+    bounds, result_type = [*map(values.select_value, ranks)], _get_element_type(call)
+    if result_type == DOUBLE:
+        return build_formula(_INTERPOLATION, [index, *bounds], DOUBLE)
+    if isinstance(result_type, DecimalType):
+        scale = result_type.scale
+        unscaled = [build_formula(f"{{0}}::DECIMAL(38, {scale}) * {10**scale}", [item], BIGINT) for item in bounds]
+        step = build_formula(f"trunc({_STEP_INTERPOLATION})", [index, *unscaled], HUGEINT)
+        step = build_formula(f"{{0}} * '1e-{scale}'::DECIMAL(19, {scale})", [step], result_type)
+    else:
+        step = build_formula(_STEP_INTERPOLATION, [index, *bounds], result_type)
+    return build_formula("CASE WHEN {0} = floor({0}) THEN {1} ELSE {2} END", [index, bounds[0], step], result_type)

@@ -23,8 +23,9 @@ def _split_calls(aggregate: Aggregate, context: PlanContext) -> Operator:
         is_splittable = call.is_distinct and not call.orders and find_attributes(*call.arguments)
         signature = (frozenset(find_attributes(*call.arguments)), call.filter) if is_splittable else None
         groups.setdefault(signature, {})[result] = replace(call, is_distinct=False) if is_splittable else call
-    # A call that needs all rows of its group in one task leaves nothing to gain.
-    if set(groups) <= {None} or (aggregate.keys and not all(map(is_decomposable, groups.get(None, {}).values()))):
+    # A call that needs all rows of its group in one task leaves nothing to gain, unless it gets a partitioned form.
+    needs_whole_groups = aggregate.keys and not all(map(is_decomposable, groups.get(None, {}).values()))
+    if set(groups) <= {None} or (needs_whole_groups and not context.bounds_state):
         return aggregate
     child = make_repeatable(aggregate.child, context) if len(groups) > 1 else aggregate.child
     first, *others = (_build_level(child, aggregate.keys, signature, calls) for signature, calls in groups.items())

@@ -36,6 +36,7 @@ from partita.model.errors import UnsupportedQueryError
 from partita.optimizer.estimates import estimate_row_count, is_provably_small
 from partita.optimizer.logical.remove_empty_inputs import is_empty, remove_empty_inputs
 from partita.optimizer.pruning import prune_plan
+from partita.optimizer.recursion.deduplicate_iterations import deduplicate_iterations
 
 _MERGEABLE_NAMES = ("last", "min", "max", "sum", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor")
 """Applying one of these to its earlier result and its result over the new rows gives its result over all rows."""
@@ -43,13 +44,15 @@ _Rows = tuple[op.Operator, tuple[Attribute, ...]]
 
 
 def distribute_recursions(root: op.Operator, context: PlanContext) -> op.Operator:
-    """Leaves a recursion whose inputs are all small to localize_recursions."""
+    """Leaves a recursion whose inputs are all small to localize_recursions, except in a fallback plan."""
 
     def rewrite_operator(operator: op.Operator) -> op.Operator:
         if not isinstance(operator, RecursiveCte):
             return operator
+        operator = deduplicate_iterations(operator)
         with isolate_shared_subplans(context):
-            if _has_small_inputs(prune_plan(op.Output(operator, operator.outputs, ()), context).children[0], context):
+            pruned = prune_plan(op.Output(operator, operator.outputs, ()), context).children[0]
+            if not context.bounds_state and _has_small_inputs(pruned, context):
                 return operator
         scans = (node for node in walk_plan(operator, context) if isinstance(node, op.Scan))
         row_count = max(estimate_row_count(node, context) for node in (operator.branches[0], *scans))

@@ -11,7 +11,7 @@ from partita.ir.expressions import Call, walk_expression
 from partita.ir.operators import Output
 from partita.ir.sharing import walk_plan
 from partita.model import thresholds
-from partita.model.errors import PlanningError
+from partita.model.errors import PlanningError, UnsupportedQueryError
 from partita.model.functions import explain_unreusable_results
 from partita.model.identifiers import fold_case
 from partita.model.plan import PlannedJob, TableSink
@@ -130,6 +130,19 @@ class TablePlanner:
         context.notes.append(
             f"The refresh compares the result with {source.estimated_row_count:,} stored rows{replaced}"
         )
+        return build_table_plan(query, len(context.sources) - 1, context)
+
+    def plan_fallback_rows(self, output: Output, context: PlanContext) -> Output | None:
+        """Like plan_rows, for another form of the query. Both plans have one sink, so their layouts must be equal."""
+        if self._layout is None:
+            return None
+        query = divide_query(output, self._script.options, self._constraints, self._layout, context)
+        if isinstance(query, str) or query.layout != self._layout:
+            raise UnsupportedQueryError("The fallback plan", "its rows have other identities", "use --append")
+        if self._operation != "refresh":
+            return build_table_plan(query, None, context)
+        context.sources.append(self._context.sources[-1])
+        context.listings.append(self._context.listings[-1])
         return build_table_plan(query, len(context.sources) - 1, context)
 
     def complete_job(self, job: PlannedJob) -> PlannedJob:

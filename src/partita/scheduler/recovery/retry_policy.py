@@ -33,11 +33,15 @@ class SkipFiles(NamedTuple):
     defects: dict[str, str]
 
 
+class UseFallback(NamedTuple):
+    reason: str
+
+
 class Fail(NamedTuple):
     message: str
 
 
-RecoveryAction = Retry | Split | SkipFiles | Fail
+RecoveryAction = Retry | Split | SkipFiles | UseFallback | Fail
 
 
 def should_ungroup(task: TaskState, failure: AttemptFailure) -> bool:
@@ -133,7 +137,8 @@ def handle_memory_failure(
 ) -> RecoveryAction:
     """Split first, which keeps all slots in use.
 
-    Then double the slots, split further, use the worker with the most memory, and use smaller batches.
+    Then double the slots, split further, use the worker with the most memory, use smaller batches, and switch to the
+    fallback plan, which loses the saved work.
     A fixed task only gets more memory.
     """
     task_set, slot_count = task.task_set, running.attempt.slot_count
@@ -167,6 +172,9 @@ def handle_memory_failure(
     if task_set.kind == "query" and task.memory_failure_count < MAX_BATCH_REDUCTION_COUNT:
         task.memory_failure_count += 1
         return Retry()
+    has_fallback = plan.fallback is not None and plan.fallback.bounds_state
+    if has_fallback and task_set.kind == "query" and plan.stages[task_set.plan_index].has_unbounded_state:
+        return UseFallback(f"task {task.task_id} ({task_set.description}) did not fit on a worker: {message}")
     return Fail(
         f"task {task.task_id} ran out of memory with all {slot_count} slots of a worker, and splitting it does not "
         f"help: {message}. A single value, such as the list or string_agg of a hot key, must fit in memory several "
