@@ -206,3 +206,11 @@ def test_task_with_several_units_preempts_several_attempts(cluster: FakeCluster)
     cluster.advance_time(0.5)
     stopped_ids = {stop.attempt_id for stop in cluster.list_commands(StopAttempt)}
     assert stopped_ids == {holder.assignment.attempt.attempt_id for holder in holders}
+
+
+def test_closest_worker_lacks_the_fewest_units(cluster: FakeCluster):
+    cluster.send_event(events.EnvironmentChanged("a", Environment({PYTHON_NAME: "3.11"})))
+    cluster.send_event(events.EnvironmentChanged("b", Environment({PYTHON_NAME: "3.11"}, resources={"gpu": 1})))
+    cluster.submit_job(build_plan(("quality_score",), functions=(replace(QUALITY_SCORE, resources=(("gpu", 2),)),)))
+    cluster.run_until(lambda: cluster.get_status().state == "stalled")
+    assert cluster.get_status().stall_reason.endswith("The closest, b, lacks the resource gpu=2 (it has 1)")

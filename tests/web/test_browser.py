@@ -257,6 +257,17 @@ def test_job_page_shows_the_hot_key_and_the_rows_of_each_step(page, idle_cluster
         expect(find_section(page, "Rows by step").locator("tr", has_text=name).locator("td")).to_contain_text(counts)
 
 
+def test_job_page_says_that_hot_keys_omit_reused_files(page, web_cluster):
+    def add_reused_files(route):
+        content = route.fetch().json()
+        content["status"]["reused_file_count"] = 7
+        route.fulfill(json=content)
+
+    page.route(f"**/api/jobs/{web_cluster.committed_job_id}?*", add_reused_files)
+    page.goto(f"{web_cluster.url}#job/{web_cluster.committed_job_id}")
+    expect(find_section(page, "Hot keys")).to_contain_text("do not count the keys of 7 files")
+
+
 def test_on_a_shared_cluster_only_the_owner_can_read_a_hot_key_value(page, tmp_path):
     with Cluster(tmp_path) as cluster:
         storage = Path(cluster.storage.directory)

@@ -13,11 +13,13 @@ from urllib.parse import urlsplit
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from partita.driver.web.job_index import read_stored_status
 from partita.driver.web.metrics import format_metrics
 from partita.driver.web.server import serve_web
-from partita.model.job import Expiration, Failure
-from partita.model.status import JobStatus
+from partita.model.job import Cancellation, Expiration, Failure
+from partita.model.status import JobError, JobStatus
 from partita.storage.cluster import load_secret
+from partita.storage.layout import RESULT_PREFIX
 from partita.storage.mount import initialize_storage
 from tests.support.cluster import Cluster
 from tests.support.jobs import create_job
@@ -127,6 +129,28 @@ def test_records_show_the_outcome_of_a_job_whose_driver_stored_no_status(tmp_pat
         cluster.wait_for_workers(0)
         records = json.loads(send_request(cluster.get_status().driver.web_url, "/api/jobs/old/records")[1])
     assert (records["status"]["state"], records["status"]["error"]["message"]) == ("failed", "the cause")
+
+
+def test_cancellation_keeps_the_cause_and_the_time_of_a_failure(tmp_path: Path) -> None:
+    store = create_job(initialize_storage(tmp_path / "storage"), "old", tmp_path / "output")
+    store.commit_latest_decision(Failure("the cause", decided_at=10.0))
+    store.commit_latest_decision(Cancellation(decided_at=20.0))
+    cancelled = read_stored_status(store, store.read_history())
+    assert (cancelled.state, cancelled.error) == ("cancelled", JobError("the cause"))
+    assert cancelled.finished_at == 10.0
+
+
+def test_finished_queries_do_not_displace_jobs(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        storage = initialize_storage(cluster.storage.directory)
+        create_job(storage, "job", tmp_path / "output").commit_latest_decision(Cancellation())
+        for index in range(3):
+            path = Path(storage.resolve_path(f"{RESULT_PREFIX}{index:016x}/output"))
+            create_job(storage, f"query{index}", path).commit_latest_decision(Cancellation())
+        cluster.start_driver("--web", "127.0.0.1:0")
+        cluster.wait_for_workers(0)
+        jobs = json.loads(send_request(cluster.get_status().driver.web_url, "/api/jobs")[1])["jobs"]
+    assert [job["status"]["job_id"] for job in jobs][:1] == ["job"] and len(jobs) == 4
 
 
 def test_malformed_request_does_not_log_the_token(caplog: pytest.LogCaptureFixture) -> None:

@@ -74,10 +74,11 @@ def report_outcome(status: JobStatus, arguments: argparse.Namespace) -> ExitCode
             print_message(_describe_sample(status.sample))
     if status.state == "unknown":
         print_message(f"error: {status.describe_unknown_outcome()}")
+    elif status.state == "cancelled":
+        suffix = f". It had failed: {status.error.message}" if status.error else ""
+        print_message(f"job {status.job_id} was cancelled and wrote no output{suffix}")
     elif status.error is not None:
         print_message(f"error: job {status.job_id} failed: {status.error.message}")
-    elif status.state == "cancelled":
-        print_message(f"job {status.job_id} was cancelled and wrote no output")
     return JOB_EXIT_CODES[status.state]
 
 

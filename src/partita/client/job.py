@@ -378,7 +378,8 @@ class JobClient:
                 if manifest is not None and manifest.job_id == self.spec.job_id:
                     status = add_output_size(status, manifest)
         finished_at = status.finished_at if status.state == state else None
-        return replace(history.correct_status(status), finished_at=finished_at or history.decisions[-1].decided_at)
+        decision = history.final_decision or history.decisions[-1]
+        return replace(history.correct_status(status), finished_at=finished_at or decision.decided_at)
 
     def _build_empty_status(self, state: JobState) -> JobStatus:
         return JobStatus(self.spec.job_id, state, self.spec.output_path, self.spec.priority)

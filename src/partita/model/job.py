@@ -341,9 +341,18 @@ class JobHistory(Record, frozen=True):
         return self.intents[-1].commit_id if self.state == "committed" else None
 
     @property
+    def final_decision(self) -> RunDecision | None:
+        """The decision that ended the latest run. A failed job's cancellation or expiration follows it."""
+        if not self.has_outcome:
+            return None
+        *earlier, last = self.decisions
+        was_failed = earlier and isinstance(earlier[-1], Failure) and isinstance(last, Cancellation | Expiration)
+        return earlier[-1] if was_failed else last
+
+    @property
     def failure_message(self) -> str | None:
-        """The cause of the failure if the state is "failed" or "expired", or the outcome is unknown."""
-        if self.job_state not in ("failed", "unknown"):
+        """The cause if the latest run failed, even if the job was then cancelled, or if the outcome is unknown."""
+        if not (isinstance(self.final_decision, Failure) or self.job_state == "unknown"):
             return None
         return next(decision.message for decision in reversed(self.decisions) if isinstance(decision, Failure))
 

@@ -513,6 +513,8 @@ class Stage(Record, frozen=True):
     """The Python functions that the stage calls, in lower case."""
     statement_labels: tuple[str, ...] = ()
     """In a script with tables, the statements whose work the stage does."""
+    fallible_statement_labels: tuple[str, ...] = ()
+    """Those of statement_labels whose work in the stage can raise an error on some row."""
     result_cache: ResultCache | None = None
     has_unbounded_state: bool = False
     """DuckDB cannot spill the state of one of its operators, which has a partitioned form."""

@@ -77,7 +77,7 @@ from partita.model.plan import (
 from partita.model.table import REWRITTEN_COLUMN
 from partita.optimizer.distribution.distribution import ARBITRARY, derive_distribution, format_hash_routing_key
 from partita.optimizer.distribution.divisibility import is_divisible_child
-from partita.optimizer.distribution.exchanges import INTERNAL_KEY_NAMES
+from partita.optimizer.distribution.exchanges import is_internal_key
 from partita.optimizer.distribution.fuse_exchanges import FusedExchanges, fuse_exchanges
 from partita.optimizer.distribution.unbounded_state import has_unbounded_state
 from partita.optimizer.estimates import estimate_bytes, estimate_width
@@ -105,7 +105,13 @@ from partita.physical.required_inputs import is_required_input, list_skippable_e
 from partita.physical.retention import add_engine_version, describe_retention, find_retained_derivation
 from partita.physical.row_parts import add_part_filter, is_part_filter
 from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_scan_limit
-from partita.physical.steps import StepPlanner, add_write_steps, name_operator
+from partita.physical.steps import (
+    StepPlanner,
+    add_write_steps,
+    describe_expression,
+    list_fallible_labels,
+    name_operator,
+)
 from partita.physical.streamed_scans import should_stream_text, stream_scan
 
 _STALE_ROWS_DESCRIPTION = "all stale positions, with earlier deletions and rejected rows"
@@ -292,10 +298,8 @@ class StageBuilder:
             case "hash":
                 routing_key = format_hash_routing_key(key.sql for key in shuffle.keys)
                 exchange = Exchange("hash", columns, routing_key, bucket_count, size_bytes, shuffle.hot_key_filter)
-                reported_keys = (
-                    key for key in shuffle.keys if key in attributes and key.name not in INTERNAL_KEY_NAMES
-                )
-                key_names = {key.sql: key.name for key in reported_keys}
+                reported_keys = (key for key in shuffle.keys if key in attributes and not is_internal_key(key))
+                key_names = {key.sql: describe_expression(key, shuffle) for key in reported_keys}
                 return msgspec.structs.replace(exchange, key_names=key_names)
             case "prehashed":
                 return Exchange(
@@ -369,6 +373,7 @@ class StageBuilder:
             SinkOutput(),
             steps=tuple(planner.steps),
             statement_labels=tuple(list_labels(_walk_own_operators(root))),
+            fallible_statement_labels=list_fallible_labels(list(_walk_own_operators(root))),
             function_names=_list_function_names(root, self.context),
             has_unbounded_state=any(has_unbounded_state(item, self.context) for item in _walk_own_operators(root)),
         )

@@ -2,9 +2,11 @@
 
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace as replace_fields
 
 from msgspec.structs import replace
 
+from partita.duckdb_adapter.function_properties import can_fail
 from partita.ir.expressions import (
     Attribute,
     Call,
@@ -81,6 +83,8 @@ class StepPlanner:
         if is_part_filter(operator):
             name, inputs = "divide the rows among tasks", (*inputs, ROW_PART_INPUT)
         name += "".join(f" in {label}" for label in list_labels([operator])[:1])
+        if isinstance(operator, Filter) and len(list_labels([replace_fields(operator, label="")])) > 1:
+            name = f"filter: {_describe_merged_filter(operator)}"
         self.steps.append(Step(name, tuple(children), inputs, _derive_bound(operator), may_stop_early))
 
     def _add_probe(self, operator: Operator) -> Operator:
@@ -107,6 +111,8 @@ def name_operator(operator: Operator) -> str:
     match operator:
         case Scan() | Fetch():
             return f"{type(operator).__name__.lower()} {'/'.join(operator.source.description.split('/')[-2:])}"
+        case Join(kind="mark"):
+            return "test for a match"
         case Join():
             return f"{'asof ' if operator.asof_condition else ''}{operator.kind} join"
         case LocalRecursion():
@@ -117,7 +123,7 @@ def name_operator(operator: Operator) -> str:
             return f"{'partial ' if operator.is_partial else ''}{'aggregate' if operator.calls else 'distinct'}"
         case TopK():
             name = f"top {operator.count} per key" if operator.keys else "limit"
-            return f"partial {name}" if operator.is_partial else name
+            return ("limit in each task", f"partial {name}")[bool(operator.keys)] if operator.is_partial else name
     return type(operator).__name__.lower().replace("unionall", "union all")
 
 
@@ -127,7 +133,7 @@ def _list_rejecting_predicates(root: Operator) -> Iterator[str]:
     for expression in (node for mark in marks for node in walk_expression(mark)):
         match expression:
             case Call("NOT", [Call("COALESCE", [predicate, _])]):
-                yield _describe_expression(predicate, root)
+                yield describe_expression(predicate, root)
 
 
 def _may_skip_rows(operator: Operator, child_index: int) -> bool:
@@ -147,13 +153,32 @@ def _derive_bound(operator: Operator) -> Bound:
 def _describe_operands(operator: Operator) -> str:
     match operator:
         case Filter():
-            return " AND ".join(_describe_expression(item, operator) for item in operator.predicates)
+            return " AND ".join(describe_expression(item, operator) for item in operator.predicates)
         case Join():
             keys = [f"{key.left.name} = {key.right.name}" for key in operator.keys]
-            return " AND ".join([*keys, *(_describe_expression(item, operator) for item in operator.conditions)])
+            return " AND ".join([*keys, *(describe_expression(item, operator) for item in operator.conditions)])
         case Aggregate() | TopK():
-            return ", ".join(key.name for key in operator.keys)
+            return ", ".join(describe_expression(key, operator) for key in operator.keys)
     return ""
+
+
+def _describe_merged_filter(operator: Filter) -> str:
+    """The predicates of several statements run together, so that the reader can apply them, and share one row count."""
+    texts: dict[str, list[str]] = {}
+    for predicate in operator.predicates:
+        labels = list_labels([replace_fields(operator, predicates=(predicate,))])
+        texts.setdefault("".join(f" in {label}" for label in labels[:1]), []).append(
+            describe_expression(predicate, operator)
+        )
+    return ", and ".join(" AND ".join(items)[:_MAX_DETAIL_LENGTH] + suffix for suffix, items in texts.items())
+
+
+def list_fallible_labels(operators: Sequence[Operator]) -> tuple[str, ...]:
+    """Scans, filters, projections and limits raise errors only in their calls. Any other operator may raise its own."""
+    calls = [node for item in operators for value in item.operands for node in walk_expression(value)]
+    labels = [node.label for node in calls if isinstance(node, Call) and can_fail(node)]
+    labels += list_labels(item for item in operators if not isinstance(item, Scan | Fetch | Filter | Project | TopK))
+    return tuple(label for label in list_labels(operators) if label in labels)
 
 
 def _collect_definitions(root: Operator) -> dict[Attribute, Expression]:
@@ -161,14 +186,28 @@ def _collect_definitions(root: Operator) -> dict[Attribute, Expression]:
     return {key: value for item in projections for key, value in item.definitions.items()}
 
 
-def _describe_expression(expression: Expression, root: Operator) -> str:
+def describe_expression(expression: Expression, root: Operator) -> str:
     """Approximates the user's text: no column that the optimizer has added, and no casts of constants."""
     definitions = _collect_definitions(root)
 
     def restore_names(value: Expression) -> Expression:
+        match value:
+            case Call("COALESCE", [Call("TRY", [Call("COALESCE", [predicate, _])]), _]):  # See build_total_predicate.
+                return restore_names(predicate)
+            case Call("CASE", [Call("=", [Attribute(name=name), _]), masked, _]) if name == REJECTED_BY_COLUMN:
+                return restore_names(masked)
+            case Call("struct_extract", [attempt, _]):  # See build_attempt_value.
+                match definitions.get(attempt) if isinstance(attempt, Attribute) else None:
+                    case Call("TRY", [Call("struct_pack", [attempted])]):
+                        return restore_names(attempted)
         if not isinstance(value, Attribute):
             return substitute_attributes(value, {item: restore_names(item) for item in find_attributes(value)})
-        if isinstance(call := definitions.get(value), Call) and value.name in (call.name, "measure"):
+        if isinstance(call := definitions.get(value), Call) and value.name in (
+            call.name,
+            "measure",
+            "key",
+            "is_accepted",
+        ):
             return restore_names(call)
         return Literal(value.name, value.type)
 

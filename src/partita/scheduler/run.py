@@ -469,10 +469,14 @@ class JobRun:
             action = retry_policy.Split(children)  # The other files need not wait until this one is skipped.
         else:
             action = retry_policy.handle_failure(task, running.worker_id, failure, self._context.config)
-        self._apply_recovery_action(action, task, running.worker_id, failure.log)
+        self._apply_recovery_action(action, task, running.worker_id, failure)
 
     def _apply_recovery_action(
-        self, action: retry_policy.RecoveryAction, task: TaskState, worker_id: str, log: str = ""
+        self,
+        action: retry_policy.RecoveryAction,
+        task: TaskState,
+        worker_id: str,
+        failure: AttemptFailure | None = None,
     ) -> None:
         match action:
             case retry_policy.Retry(delay_seconds) if delay_seconds and task.wait_reason is None:
@@ -486,9 +490,10 @@ class JobRun:
             case retry_policy.Fail(message):
                 stage = self.graph.plan.stages[task.task_set.plan_index] if task.task_set.kind == "query" else None
                 if stage and stage.statement_labels:
-                    message = f"in {' or '.join(stage.statement_labels)}: {message}"
+                    labels = stage.fallible_statement_labels if failure and failure.kind == "permanent" else ()
+                    message = f"in {' or '.join(labels or stage.statement_labels)}: {message}"
                 fail_job = self.fail if task.task_set.may_complete_run else self._fail_after_publication
-                fail_job(JobError(message, task.task_id, worker_id, log))
+                fail_job(JobError(message, task.task_id, worker_id, failure.log if failure else ""))
 
     def _find_unfinished_task(self, task_id: str, generation: int) -> TaskState | None:
         task = self.graph.tasks.get(task_id)

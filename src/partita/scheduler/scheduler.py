@@ -258,7 +258,7 @@ class Scheduler:
         if running.task is None:
             run.handle_failure(running, event.failure)
             return
-        worker.failed_attempt_count += event.failure.kind != "aborted"
+        worker.failed_attempt_count += 1
         if event.failure.kind in ("storage", "intermediate", "disk", "crash"):
             self._pool.record_failure(worker, event.failure.message, self._context.now)
         run.handle_failure(running, event.failure)
@@ -418,6 +418,7 @@ class Scheduler:
             if loss_reason is None:
                 run.abandon_attempt(running)
             else:
+                worker.failed_attempt_count += running.task is not None
                 run.handle_worker_loss(running, loss_reason)
         self._pool.remove_worker(worker)
         if loss_reason is not None:

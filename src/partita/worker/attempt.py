@@ -14,6 +14,7 @@ from pathlib import Path
 import duckdb
 import msgspec
 
+from partita.execution.arrow.allocator import release_freed_memory
 from partita.execution.context import TaskContext
 from partita.execution.exchange.bundle import append_to_bundle
 from partita.execution.exchange.group_result import combine_results
@@ -70,6 +71,8 @@ class AttemptRunner:
         self._spill_directory = spill_directory
         self._estimate_progress: Callable[[], float] | None = None
         self._check_backlog = CheckBacklog()
+        self._submission_id = ""
+        """Of the latest task."""
 
     def get_progress(self) -> float | None:
         """May be called from another thread. Returns None between tasks."""
@@ -166,6 +169,9 @@ class AttemptRunner:
             plan.list_functions(task.stage_index) if isinstance(task, QueryTask) else ()
         )
         check_requirements(requirements)
+        if self._submission_id != (submission_id := request.assignment.attempt.submission_id):
+            release_freed_memory(0)  # The task's peak would include what the allocators have kept of another job.
+            self._submission_id = submission_id
         _reset_peak_memory()
         call_state.begin_task()
         self._estimate_progress, initial_wait_seconds = lambda: context.progress, _read_core_wait_seconds()

@@ -120,6 +120,11 @@ def _format_job(status: JobStatus, spec: JobSpec) -> str:
         lines += ["", format_table(("STAGE", "ROWS IN", "ROWS OUT", "STEP"), step_rows)]
     if key_rows := [_format_hot_key(status, stage, key) for stage in status.stages for key in stage.hot_keys]:
         lines += ["", format_table(("STAGE", "ROWS", "HANDLING", "HOT KEY"), key_rows)]
+    if status.reused_file_count:
+        lines += [
+            "",
+            f"The scans' rows and hot keys omit {status.reused_file_count:,} reused files.",
+        ]
     return "\n".join(lines)
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from partita.control.process import run_in_thread
 from partita.model.errors import CorruptRecordError, FormatVersionError, PartitaError, UsageError
-from partita.model.job import Expiration, JobHistory, Resumption
+from partita.model.job import JobHistory, Resumption
 from partita.model.record import Record
 from partita.model.status import JobStatus
 from partita.storage.interface import list_if_present, translate_storage_errors
@@ -33,8 +33,8 @@ class JobSummary(Record, frozen=True):
 def read_stored_status(store: JobStore, history: JobHistory) -> JobStatus:
     """Also describes a job for which no driver has stored a status."""
     status = history.correct_status(read_status(store, history, JobStatus) or JobStatus(store.job_id, "pending"))
-    decision_times = [decision.decided_at for decision in history.decisions if not isinstance(decision, Expiration)]
-    return replace(status, finished_at=(decision_times[-1] or status.finished_at) if history.has_outcome else None)
+    decision = history.final_decision
+    return replace(status, finished_at=(decision.decided_at or status.finished_at) if decision else None)
 
 
 def count_runs(history: JobHistory) -> int:

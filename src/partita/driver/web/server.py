@@ -21,9 +21,10 @@ from partita.driver.web.access import create_access_middleware
 from partita.driver.web.job_index import JobIndex, count_runs, read_stored_status
 from partita.driver.web.metrics import format_metrics
 from partita.model.errors import PartitaError, UsageError
-from partita.model.status import FINAL_JOB_STATES
+from partita.model.status import FINAL_JOB_STATES, JobStatus
 from partita.storage.hot_key_values import read_hot_key_values
 from partita.storage.job_store import JobStore
+from partita.storage.layout import UNPUBLISHED_DIRECTORY_PATTERN
 from partita.storage.posix import PosixStorage
 
 _ASSETS = {
@@ -123,11 +124,11 @@ class _Routes:
         )
 
     async def list_jobs(self, request: web.Request) -> web.Response:
-        """Unfinished jobs come first, then the latest submissions."""
+        """Unfinished jobs come first and finished queries last, each with the latest submission first."""
         driver = self._require_driver()
         jobs = await self._job_index.list_jobs(driver.storage, driver.list_job_statuses())
         matches = [job for job in jobs if job.matches_search(request.query.get("search", ""))]
-        matches.sort(key=lambda job: (job.status.state in FINAL_JOB_STATES, -(job.submitted_at or math.inf)))
+        matches.sort(key=lambda job: (_rank_job(job.status), -(job.submitted_at or math.inf)))
         return _build_json_response(
             now=driver.get_time(),
             jobs=matches[:_MAX_LISTED_JOB_COUNT],
@@ -164,6 +165,12 @@ class _Routes:
         if driver is None:
             raise web.HTTPServiceUnavailable(text="This driver is a standby. `partita status` names the active one.")
         return driver
+
+
+def _rank_job(status: JobStatus) -> int:
+    if status.state not in FINAL_JOB_STATES:
+        return 0
+    return 2 if UNPUBLISHED_DIRECTORY_PATTERN.search(status.output_path) else 1
 
 
 def _read_records(storage: PosixStorage, job_id: str) -> dict[str, object]:

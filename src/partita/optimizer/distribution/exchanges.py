@@ -45,8 +45,6 @@ _MAX_UNFILTERED_BROADCAST_BYTES = 2 << 30
 _TYPICAL_TASK_BYTES = 256 << 20
 _TOO_LARGE = f"its input may exceed {SMALL_RELATION_BYTES >> 20} MiB, and all of it would go to one task"
 _CONSTANT_KEY_NAME, _NULL_KEY_HASH_NAME = "constant_key", "null_key_hash"
-INTERNAL_KEY_NAMES = (_CONSTANT_KEY_NAME, _NULL_KEY_HASH_NAME)
-"""Routing keys that the query does not have, and that are therefore not reported as hot keys."""
 
 
 def insert_all_exchanges(root: Operator, context: PlanContext) -> Operator:
@@ -312,3 +310,10 @@ def _find_requested_keys(subplans: Sequence[Operator]) -> dict[int, tuple[Attrib
             if has_priority or child.shared_id not in requested_keys:
                 requested_keys[child.shared_id] = tuple(child.origins[child.outputs.index(key)] for key in keys)
     return requested_keys
+
+
+def is_internal_key(key: Attribute) -> bool:
+    """Whether the query does not have this routing key, which is therefore not reported as a hot key."""
+    return key.name in (_CONSTANT_KEY_NAME, _NULL_KEY_HASH_NAME, "is_repeated") or key.name.startswith(
+        ("__partita_", "hash(")
+    )

@@ -105,7 +105,7 @@ def _split_by_hashes(grouping: Grouping, context: PlanContext) -> tuple[Operator
 
     All other rows are grouped on their real keys, so a hash collision costs time but never changes the result.
     """
-    key_hash = Attribute(context.allocate_id(), "key_hash", UBIGINT, 8)
+    key_hash = Attribute(context.allocate_id(), f"hash({', '.join(key.name for key in grouping.keys)})", UBIGINT, 8)
     hashed = extend_operator(grouping.child, {key_hash: build_call("hash", grouping.keys, UBIGINT)})
     rows, is_repeated = _mark_repeated_hashes(hashed, key_hash, context)
     row_count = estimate_row_count(grouping.child, context)
@@ -123,8 +123,8 @@ def _mark_repeated_hashes(hashed: Operator, key_hash: Attribute, context: PlanCo
     rows = share_operator(hashed, context)
     counted, copies = copy_operator(rows, context)
     # Keys that are not attributes of the shared rows keep those from being routed by the hash.
-    counted, counted_hash = context.define_attribute(counted, "key_hash", copies[key_hash])
-    probing, probing_hash = context.define_attribute(rows, "key_hash", key_hash)
+    counted, counted_hash = context.define_attribute(counted, key_hash.name, copies[key_hash])
+    probing, probing_hash = context.define_attribute(rows, key_hash.name, key_hash)
     count = context.create_attribute("row_count", _COUNT)
     repeated = Filter(Aggregate(counted, (counted_hash,), {count: _COUNT}), (build_infix(">", [count, _ONE]),))
     is_repeated = Attribute(context.allocate_id(), "is_repeated", BOOLEAN, 1, 2)

@@ -19,7 +19,13 @@ def explain_missing_worker(task: TaskState, plan: Plan, pool: WorkerPool) -> str
     if worker := next(iter(group.workers.values()), None):
         return f"no worker that can call {names} accepts tasks; worker {worker.worker_id} is {worker.state}"
     unmet_by_id = {key: task_set.requirements.list_unmet(worker.environment) for key, worker in pool.workers.items()}
-    worker_id, unmet = min(unmet_by_id.items(), key=lambda item: len(item[1]))
+
+    def measure_distance(worker_id: str) -> tuple[int, int]:
+        units = pool.workers[worker_id].environment.resources
+        missing_units = sum(max(count - units.get(name, 0), 0) for name, count in task_set.requirements.resources)
+        return len(unmet_by_id[worker_id]), missing_units
+
+    unmet = unmet_by_id[worker_id := min(unmet_by_id, key=measure_distance)]
     suffix = " and others" if len(unmet) > _MAX_NAMED_REQUIREMENT_COUNT else ""
     resources = "the resources and " if task_set.requirements.resources else ""
     return (

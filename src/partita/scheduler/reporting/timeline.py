@@ -46,9 +46,12 @@ class Timeline:
         entries.append(_describe_attempt(task, running, outcome, now, message[:_MAX_MESSAGE_LENGTH]))
 
     def record_detached_commit(self, task: TaskState, manifest: TaskManifest) -> None:
-        """An attempt can commit after its worker was declared lost, or after another driver started it."""
+        """An attempt can commit after its worker was declared lost, or after another driver started it.
+
+        The entry of its failure stays, because the job's and the worker's counts include it.
+        """
         for index, entry in enumerate(self._notable_entries):
-            if entry.attempt_id == manifest.attempt_id:
+            if entry.attempt_id == manifest.attempt_id and entry.outcome != "failed":
                 self._notable_entries[index] = replace(entry, outcome="committed")
                 return
         identity = (task.task_set.name, task.task_id, manifest.attempt_id, manifest.worker_id)

@@ -69,7 +69,7 @@ export function createStepsSection({ stages, reused_file_count: reusedFileCount 
 }
 
 // values is by stage name and routing key.
-export function createHotKeysSection({ stages }, values) {
+export function createHotKeysSection({ stages, reused_file_count: reusedFileCount }, values) {
   const keys = stages.flatMap((stage) => stage.hot_keys.map((key) => ({ ...key, stageName: stage.name, value: values[stage.name]?.[key.routing_key] })));
   const describeHandling = (key) => {
     const actions = stages.flatMap((stage) =>
@@ -88,5 +88,6 @@ export function createHotKeysSection({ stages }, values) {
     ["Handling", describeHandling, "text"],
   ];
   const note = keys.some((key) => !key.value) && createNote("The job's owner can see the values with: partita status JOB_ID");
-  return keys.length > 0 && createSection("Hot keys", createTable(columns, keys), note);
+  const reuseNote = reusedFileCount > 0 && createNote(`The scans do not count the keys of ${formatCount(reusedFileCount)} files whose rows an earlier job retained.`);
+  return (keys.length > 0 || reuseNote) && createSection("Hot keys", keys.length > 0 && createTable(columns, keys), note, reuseNote);
 }
