@@ -1,4 +1,4 @@
-# A thread pool hangs after a temporary memory limit (open)
+# A thread pool hung after a temporary memory limit (open for the Python API)
 
 **Found by** a review of [an earlier fix](bug-thread-start-hangs-node.md) (a model).
 
@@ -6,13 +6,15 @@
 reproduced on a running node.
 
 **Cause.** `ThreadPoolExecutor.submit` waits for a thread that has died of `MemoryError`, and holds a lock of all pools meanwhile.
+Because of that lock, every pool of a process must change, including asyncio's, and no public hook covers them.
 
-**Attempt, undone.** A prototype replaced `Thread.start` for the whole process, which covers every pool, and called the original on a
-low-level thread. With a retry each second, the test's program finished. But a timeout cannot tell a dead thread from a slow one. With
+**First attempt, undone.** A prototype repeated `Thread.start` each second. But a timeout cannot tell a dead thread from a slow one. With
 a thread delayed by 1.5 s, two threads shared one `Thread` object, and the pool's `shutdown` returned while its call still ran.
-With an error in place of the retry, the call ran after `submit` had failed. Either way a storage call could outlive its descriptor.
 
-**Rejected, untried.** Because of that lock, every pool of a process must change, including asyncio's. `ThreadPoolExecutor` has no
-public hook for the start of a thread, so that needs a pool of our own on the paths of commits and tasks.
+**Fix.** The interpreter releases a thread's callable when the thread ends, so a weak reference to it proves the death. Partita's commands, drivers,
+workers and executors replace the function with which `threading` starts a thread, and start it again only after that proof.
+The test's program finishes on Python 3.11 and 3.12. On 3.13 the second start raises `RuntimeError`, as for a thread that cannot be created.
 
-**Test.** `tests/known_issues/test_thread_pools.py`.
+**Open.** A program that imports Partita keeps its own `threading`, because the fix replaces a private function for the whole process.
+
+**Test.** `tests/control/test_threads.py`, and `tests/known_issues/test_thread_pools.py` for the open part.

@@ -12,7 +12,7 @@ run the call. An executor's statistics keep their previous values while `/proc` 
 
 **Rejected.** Running the call on the low-level thread would hide it from `threading.enumerate`, which the client's watchdog uses.
 
-**Limits.** Thread pools still call `Thread.start` directly. [A later fix](bug-worker-descriptor-limit.md) covers a worker that must start or
+**Limits.** Thread pools have [their own fix](bug-thread-pool-start-hangs.md). [A later fix](bug-worker-descriptor-limit.md) covers a worker that must start or
 signal an executor without a free descriptor.
 
 **Cost** (not timed). One more short-lived thread for each call, and a blocked one for each failed start.

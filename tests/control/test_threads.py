@@ -32,6 +32,33 @@ def test_call_runs_after_a_temporary_memory_limit():
     assert result.stdout == "7\n", result.stderr
 
 
+def run_with_retried_threads(program):
+    setup = "from partita.control.thread_starts import retry_dead_threads\nretry_dead_threads()\n"
+    return subprocess.run([sys.executable, "-c", setup + program], capture_output=True, text=True, timeout=40)
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 13), reason="the start fails with RuntimeError")
+def test_thread_pool_runs_after_a_temporary_memory_limit():
+    program = MEMORY_LIMIT_PROGRAM.replace("start_daemon_call(", "ThreadPoolExecutor(1).submit(")
+    result = run_with_retried_threads(f"from concurrent.futures import ThreadPoolExecutor{program}")
+    assert result.stdout == "7\n" and "MemoryError" in result.stderr, result.stderr
+
+
+def test_slow_thread_is_not_started_again():
+    result = run_with_retried_threads("""
+import threading, time
+
+class SlowThread(threading.Thread):
+    def _bootstrap(self):
+        print("started", flush=True)
+        time.sleep(1.5)
+        super()._bootstrap()
+
+SlowThread().start()
+""")
+    assert result.stdout == "started\n", result.stderr
+
+
 def test_call_runs_once_if_its_first_thread_starts_late(monkeypatch):
     start_thread, threads, calls = threading.Thread.start, [], []
 

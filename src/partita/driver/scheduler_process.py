@@ -22,6 +22,7 @@ from partita.control.logs import configure_logging
 from partita.control.messages import ClientHello, HelloAccepted
 from partita.control.process import run_until_first_exits
 from partita.control.spawn import start_module
+from partita.control.thread_starts import retry_dead_threads
 from partita.driver.active_driver import ActiveDriver
 from partita.driver.command import tune_interpreter
 from partita.driver.election import Election
@@ -111,6 +112,7 @@ def _run_process() -> None:
     driver_socket = socket.socket(fileno=sys.stdin.fileno())
     settings: SchedulerSettings = pickle.loads(driver_socket.recv(_MAX_PACKET_BYTES))
     configure_logging(logging.getLevelName(settings.log_level), has_event_loop=True)
+    retry_dead_threads()
     tune_interpreter()
     selector = WorkerThrottlingSelector()
     asyncio.SelectorEventLoop(selector).run_until_complete(_serve_driver(driver_socket, settings, selector))

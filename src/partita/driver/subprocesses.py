@@ -22,6 +22,7 @@ import msgspec
 
 from partita.control.logs import configure_logging
 from partita.control.spawn import start_module
+from partita.control.thread_starts import retry_dead_threads
 from partita.control.threads import start_daemon_call
 from partita.driver.effects import run_storage_command
 from partita.model.errors import StorageUnavailableError
@@ -163,6 +164,7 @@ def _serve_calls() -> None:
     """A signal to the process group must not end the calls that a stopping driver waits for."""
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.SIG_IGN)
+    retry_dead_threads()
     configure_logging("warning")
     gc.set_threshold(100_000, 10, 1000)
     control_socket = socket.socket(fileno=sys.stdin.fileno())

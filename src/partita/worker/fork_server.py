@@ -20,6 +20,7 @@ from typing import NoReturn
 
 from partita.control.logs import configure_logging
 from partita.control.start_up import freeze_new_objects, run_during_block
+from partita.control.thread_starts import retry_dead_threads
 from partita.worker.launcher import REQUEST_BYTES
 from partita.worker.pipe import ExecutorExited, encode_message
 from partita.worker.spill import create_spill_root, get_cache_directory, replace_read_cache, trim_read_cache
@@ -131,6 +132,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     spill_directory, cache_bytes, log_level = sys.argv[1:]
+    retry_dead_threads()
     configure_logging(log_level)
     # DuckDB's Arrow buffers come from malloc, which would return each one to the kernel.
     _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
