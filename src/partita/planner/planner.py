@@ -58,6 +58,7 @@ from partita.optimizer.distribution.shard_output import (
     exchange_sharded_output,
     order_sharded_output,
 )
+from partita.optimizer.distribution.split_preserving_joins import split_preserving_joins
 from partita.optimizer.distribution.use_bucketed_inputs import use_bucketed_inputs
 from partita.optimizer.late_materialization.push_expressions import unpack_structs
 from partita.optimizer.late_materialization.select_rows import select_rows
@@ -141,6 +142,7 @@ RULES: tuple[Rule, ...] = (
     refuse_uncast_values,
     remove_empty_inputs,
     localize_recursions,
+    split_preserving_joins,
     rank_global_quantiles,
     partition_global_windows,
     simplify_aggregates,
