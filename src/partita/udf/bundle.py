@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any, Literal
 
 from partita.model.errors import PermanentTaskError
+from partita.udf.call_context import enter_call_context
 from partita.udf.constants import restore_constant
 from partita.udf.loader import load_code
 from partita.udf.sources import SourceTree, block_imports, import_sources
@@ -59,6 +60,7 @@ def load_bundle(fields: Mapping[str, Any]) -> object:
     block_imports(bundle.unshipped_names)
     earlier_digests = _describe_loaded_variables(bundle.tree)
     path_prefix = import_sources(bundle.tree)
+    enter_call_context(bundle.tree.working_directory, bundle.tree.arguments)
     kept_keys = {key for key, _ in earlier_digests.items() & _describe_loaded_variables(bundle.tree).items()}
     kept_keys |= _loaded_variables.keys() & bundle.installed_keys
     if conflicts := kept_keys & bundle.class_holders:

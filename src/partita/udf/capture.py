@@ -297,8 +297,8 @@ def _build_code(
         if lazy_names := deferred.lazy_names:
             step = fresh_process.import_lazy_modules
             fresh.lazy_files.update(_call_step(process, "importing its modules", step, tree, lazy_names))
-            arguments = tree.modules.keys() - set(tree.loaded_names), dependencies.list_function_names()
-            digests = _call_step(process, "reading its modules", fresh_process.describe_lazy_variables, *arguments)
+            names = tree.modules.keys() - set(tree.loaded_names), dependencies.list_function_names()
+            digests = _call_step(process, "reading its modules", fresh_process.describe_lazy_variables, *names)
             fresh.lazy_digests.update(digests)
     tree = dataclasses.replace(
         tree,
@@ -319,7 +319,8 @@ def _build_code(
     versions = find_package_versions(external_names)
     context = sources, sorted(files), tree.environment, tree.initializers, deleted_keys, sorted(references, key=str)
     packages = hash_builds(versions), sorted(dependencies.changes.imported_names)
-    digest = _hash_state(dependencies, hashed_keys, repr((context, fresh.lazy_digests, packages)))
+    arguments = [tree.arguments] if dependencies.may_read_arguments() else []
+    digest = _hash_state(dependencies, hashed_keys, repr((context, fresh.lazy_digests, packages, *arguments)))
     sent_keys = sorted(hashed_keys & dependencies.descriptions.keys() & {*updates, *bundle.configured_keys})
     return CapturedCode(
         code,

@@ -82,7 +82,7 @@ class Dependencies:
     def build_tree(self) -> SourceTree:
         loaded_names = tuple(name for name in self.loaded_names if name in self.modules)
         reads_arguments = any(names.all_names & _ARGUMENT_NAMES for names in self.module_code.values())
-        arguments = tuple(sys.argv) if reads_arguments else None  # They may hold a secret.
+        arguments = tuple(sys.argv) if reads_arguments or self.may_read_arguments() else None  # They may hold a secret.
         return SourceTree(
             dict(sorted(self.modules.items())),
             loaded_names,
@@ -91,6 +91,10 @@ class Dependencies:
             installed_names=self.list_installed_modules(),
             initializers=self.changes.initializers,
         )
+
+    def may_read_arguments(self) -> bool:
+        """Whether a call may read sys.argv. What an import derives from it is in the module's variables."""
+        return not self.list_function_names().isdisjoint(_ARGUMENT_NAMES)
 
     def list_installed_modules(self) -> tuple[str, ...]:
         """Returns the imported ones that the function's code or self.changes names, in the order of their imports."""

@@ -36,7 +36,7 @@ class SourceTree:
     """The modules that the program has imported, in that order. The others are imported on demand."""
     working_directory: str
     arguments: tuple[str, ...] | None
-    """The program's sys.argv, if a module reads it."""
+    """The program's sys.argv, if a module or a call reads it."""
     native_files: dict[str, str] = field(default_factory=dict)
     """The hashes of the files that native code opens at import, by absolute path. Each worker reads them in place."""
     data_files: dict[str, bytes] = field(default_factory=dict)
@@ -111,6 +111,10 @@ _finder = _SourceFinder()
 def set_copy_directory(directory: Path) -> None:
     """directory receives the copies of data files. It must be removed when the process exits."""
     _finder.copy_directory = directory
+
+
+def is_importing() -> bool:
+    return _finder.is_importing
 
 
 def check_not_importing() -> None:
@@ -199,6 +203,16 @@ def _provide_data_files(tree: SourceTree) -> Iterator[str]:
     os.makedirs(prefix + tree.working_directory, exist_ok=True)
     with _redirect_absolute_paths({path: prefix + path for path in tree.data_files}):
         yield prefix
+    _link_other_entries(prefix)
+
+
+def _link_other_entries(prefix: str) -> None:
+    """A default argument or another object may keep a mirrored path, through which a call reaches further files."""
+    for directory, directory_names, file_names in list(os.walk(prefix)):
+        original = directory.removeprefix(prefix) or "/"
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            for name in set(os.listdir(original)).difference(directory_names, file_names):
+                os.symlink(os.path.join(original, name), os.path.join(directory, name))
 
 
 def _has_content(path: str, content: bytes) -> bool:
