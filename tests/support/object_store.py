@@ -36,7 +36,13 @@ STORAGE_OPTIONS = {name: value for name, value in CLIENT_ENVIRONMENT.items() if 
 STORAGE_OPTIONS |= {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{SERVER_PORT}", "AWS_ALLOW_HTTP": "true"}
 """For deltalake and Polars. They bypass the proxy, which needs the GIL that deltalake holds during a request."""
 CLEAN_SCRIPT_PATH = Path(__file__).parents[2] / "examples/clean.sql"
-_ERROR_CODES = {403: "AccessDenied", 409: "ConditionalRequestConflict", 500: "InternalError", 503: "SlowDown"}
+_ERROR_CODES = {
+    400: "InvalidRequest",
+    403: "AccessDenied",
+    409: "ConditionalRequestConflict",
+    500: "InternalError",
+    503: "SlowDown",
+}
 
 
 def find_minio() -> str | None:

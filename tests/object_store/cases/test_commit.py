@@ -262,3 +262,27 @@ def test_main_job_and_its_refresh_survive_faults(cluster, url, proxy, tmp_path):
     assert status["reused_file_count"] > 0 and status["table"]["reused_row_count"] > 0
     run_command("verify", f"{url}/table", "--storage", cluster.storage.directory)
     wait_until(lambda: not any(".partita-job" in name for name in list_objects(url)), "the tickets are removed")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "status"),
+    [(DATA_PUT, 400), (r"POST .*_manifest\.json\?uploads", 403), (ENTRY_WRITE, 403), (ENTRY_WRITE, 400)],
+    ids=["data", "manifest", "denied-entry", "invalid-entry"],
+)
+def test_refused_write_fails_the_job_and_resume_commits_it(cluster, query, url, proxy, pattern, status):
+    fault = proxy.add_fault(pattern, status, float("inf"))
+    cluster.start_driver()
+    cluster.start_worker()
+    history = cluster.wait_for_job(job := submit_append(cluster, query, url))
+    assert history.job_state == "failed" and f"({status}" in history.failure_message
+    fault.count = 0
+    run_command("resume", job.job_id, "--storage", cluster.storage.directory)
+    assert_committed_once(cluster, job, query, url)
+
+
+def test_denial_after_the_entry_has_arrived_does_not_fail_the_job(cluster, query, url, proxy):
+    proxy.add_fault(ENTRY_WRITE, "lose_reply")
+    proxy.add_fault(ENTRY_WRITE, 403, float("inf"))
+    cluster.start_driver()
+    cluster.start_worker()
+    assert_committed_once(cluster, submit_append(cluster, query, url), query, url)

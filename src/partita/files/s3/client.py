@@ -6,9 +6,11 @@ errors of obstore can quote credentials, so only their HTTP status and S3 error 
 
 import errno
 import functools
+import math
 import os
 import re
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -29,6 +31,7 @@ _PAGE_LENGTH = 1000
 _MAX_RETRY_COUNT = 10
 PART_BYTES = 16 << 20
 _CONCURRENT_PART_COUNT = 3
+_MAX_SMALL_BYTES = 64 << 10
 REPLACEMENT_TEXT = "it was replaced by another object"
 _CREDENTIAL_VARIABLES = (
     *("AWS_ACCESS_KEY_ID", "AWS_SKIP_SIGNATURE", "AWS_WEB_IDENTITY_TOKEN_FILE"),
@@ -44,10 +47,18 @@ _REFUSALS = {
     ),
     "redirect without LOCATION|Code>AuthorizationHeaderMalformed<": "the bucket is in another region. Set AWS_REGION",
     "Code>InvalidObjectState<": "the object is archived. Restore it",
-    "empty path segment|illegal character sequence": "a key has an empty component, '.', '..' or a control character",
     "InvalidCertificate": "the server's certificate is not trusted",
 }
 """By a pattern of obstore's message."""
+_INVALID_KEY = re.compile(r"empty path segment|illegal character sequence")
+_PERMANENT_STATUS = re.compile(r"status code: (400|405|411|413|414|431|501) ")
+_TRANSIENT_CODE = re.compile(r"Code>(RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch|InvalidPart)<")
+"""These have the status 400, but result from a slow or damaged transfer, or from an upload's abort."""
+_TIMEOUT = re.compile(r"TimedOut|TimeoutError")
+_READ_TIMEOUT_SECONDS = 60
+_MAX_RETRY_SECONDS = 50
+_CLEANUP_SECONDS = 0.1
+OUTAGE_TEXT = "the object store is unavailable"
 _CAUSE = re.compile(
     r"(?<=status code: )\d+|(?<=<Code>)\w+|(?<=\(code: )\w+|Connection re\w+|TimedOut|dns error|IncompleteBody"
 )
@@ -55,6 +66,19 @@ _CAUSE = re.compile(
 
 class _TruncatedResponseError(OSError):
     pass
+
+
+class _InvalidKeyError(PermissionError):
+    pass
+
+
+class _UnexplainedRefusalError(PermissionError):
+    pass
+
+
+class _LastTimeout(threading.local):
+    raised_at = -math.inf
+    reason = ""
 
 
 class ObjectInfo(NamedTuple):
@@ -70,6 +94,7 @@ class RequestTotals:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._count = 0
+        self.has_response = False
 
     def add_requests(self, count: int = 1) -> None:
         with self._lock:
@@ -84,6 +109,7 @@ class RequestTotals:
 
 request_totals = RequestTotals()
 _client_process_ids: set[int] = set()
+_last_timeout = _LastTimeout()
 
 
 def _repeat_after_truncation(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
@@ -105,8 +131,18 @@ def get_endpoint() -> str:
 
 
 def read_info(url: str) -> ObjectInfo:
-    with _send_request(url) as (client, key):
-        return _convert_info(client.head(key))
+    try:
+        with _send_request(url) as (client, key):
+            return _convert_info(client.head(key))
+    except _InvalidKeyError:
+        if url.isprintable():  # A server may resolve '..'.
+            raise
+        from partita.files.s3 import any_keys
+
+        return any_keys.read_info(url)
+    except _UnexplainedRefusalError:
+        read_latest(url, 0, 1)  # Unlike that of HEAD, its response has a body, which names the cause.
+        raise
 
 
 def read_range(url: str, version: ObjectVersion, start: int, end: int) -> memoryview:
@@ -138,6 +174,10 @@ def list_children(directory_url: str) -> tuple[dict[str, ObjectInfo], list[str]]
     """Returns the objects by name, and the names of the common prefixes."""
     try:
         return _list_with_delimiter(directory_url)
+    except _InvalidKeyError:
+        from partita.files.s3 import any_keys
+
+        return any_keys.list_children(directory_url)
     except _TruncatedResponseError:
         if (objects := _list_flat_directory(directory_url)) is None:
             raise
@@ -172,15 +212,21 @@ def _list_with_delimiter(directory_url: str) -> tuple[dict[str, ObjectInfo], lis
 @_repeat_after_truncation
 def list_descendants(directory_url: str, previous_name: str = "") -> dict[str, ObjectInfo]:
     """Returns one page of the objects whose relative keys sort after previous_name. An empty one may be a marker."""
-    with _send_request(directory_url) as (client, key):
+    with suppress(_InvalidKeyError), _send_request(directory_url) as (client, key):
         prefix = f"{key}/".lstrip("/")
         pages = client.list(key, offset=prefix + previous_name if previous_name else None, chunk_size=_PAGE_LENGTH)
         return {item["path"][len(prefix) :]: _convert_info(item) for item in next(pages, ())}
+    from partita.files.s3 import any_keys
+
+    return any_keys.list_descendants(directory_url, previous_name)
 
 
 def write_object(url: str, content: bytes | Iterator[bytes]) -> None:
     """The object appears whole or not at all. After an error it may exist, or appear at any later time."""
-    with _send_request(url) as (client, key):
+    with _send_request(url, is_upload=not isinstance(content, bytes) or len(content) > _MAX_SMALL_BYTES) as (
+        client,
+        key,
+    ):
         if isinstance(content, bytes):
             client.put(key, content, use_multipart=False)
         else:
@@ -209,17 +255,26 @@ def split_url(url: str) -> tuple[str, str]:
 
 
 @contextmanager
-def _send_request(url: str) -> Iterator[tuple["S3Store", str]]:
-    """Yields the client and the key."""
+def _send_request(url: str, is_upload: bool = False) -> Iterator[tuple["S3Store", str]]:
+    """Yields the client and the key. An upload has no read timeout, which would include the time of its transfer."""
     bucket, key = split_url(url)
-    client = _create_client(bucket, os.getpid())
+    client = _create_client(bucket, os.getpid(), is_upload)
     from obstore.exceptions import BaseError
 
-    request_totals.add_requests()
+    start_request(url)
     try:
         yield client, key
     except (BaseError, OSError, ValueError) as error:
+        request_totals.has_response |= "status code: " in str(error)
         raise translate_error(url, error) from None
+    request_totals.has_response = True
+
+
+def start_request(url: str) -> None:
+    """Counts a request. One that cleans up after this thread's timeout fails at once, so that the error is reported."""
+    if time.monotonic() - _last_timeout.raised_at < _CLEANUP_SECONDS:
+        raise OSError(errno.EREMOTEIO, _last_timeout.reason, url)
+    request_totals.add_requests()
 
 
 def translate_error(url: str, error: Exception) -> Exception:
@@ -233,18 +288,26 @@ def translate_error(url: str, error: Exception) -> Exception:
     for pattern, reason in _REFUSALS.items():
         if re.search(pattern, message):
             return PermissionError(errno.EACCES, f"{reason} ({cause})", url)
+    if _INVALID_KEY.search(message):
+        reason = "its key has an empty component, '.', '..' or a control character. Rename or exclude it"
+        return _InvalidKeyError(errno.EACCES, reason, url)
+    if _PERMANENT_STATUS.search(message) and not _TRANSIENT_CODE.search(message):
+        reason = f"the server refuses the request ({cause}). Check the URL, the AWS_* variables and the bucket's limits"
+        return (PermissionError if "<Code>" in message else _UnexplainedRefusalError)(errno.EACCES, reason, url)
     if isinstance(error, FileNotFoundError) and "NoSuchUpload" not in message:
         return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), url)
     if isinstance(error, PreconditionError):
         return VersionMismatchError(url, REPLACEMENT_TEXT)
     endpoint = get_endpoint() or "Amazon S3"  # check_variables has refused one with credentials.
     error_type = _TruncatedResponseError if "kind: Body" in message else OSError
-    reason = f"{os.strerror(errno.EREMOTEIO)}: the object store is unavailable ({cause}) at {endpoint}"
+    reason = f"{os.strerror(errno.EREMOTEIO)}: {OUTAGE_TEXT} ({cause}) at {endpoint}"
+    if _TIMEOUT.search(message):
+        _last_timeout.raised_at, _last_timeout.reason = time.monotonic(), reason
     return error_type(errno.EREMOTEIO, reason, url)
 
 
 @functools.cache
-def _create_client(bucket: str, process_id: int) -> "S3Store":
+def _create_client(bucket: str, process_id: int, is_upload: bool = False) -> "S3Store":
     try:
         from obstore.store import S3Store
     except ImportError:
@@ -254,15 +317,15 @@ def _create_client(bucket: str, process_id: int) -> "S3Store":
     check_variables(endpoint := get_endpoint())
     # This overrides the environment, of whose endpoint variables obstore would take an empty one or the last one.
     config: Any = {"aws_endpoint_url_s3": endpoint} if endpoint else {}
+    options: Any = {"allow_http": endpoint.startswith("http://"), "timeout": timedelta(seconds=120)}
+    # About 6 s of backoff. After that, the scheduler stalls the job and repeats the task.
+    retry_config: Any = {"max_retries": _MAX_RETRY_COUNT, "backoff": {"max_backoff": timedelta(seconds=3)}}
+    if not is_upload:
+        options["read_timeout"] = timedelta(seconds=_READ_TIMEOUT_SECONDS)
+        retry_config["retry_timeout"] = timedelta(seconds=_MAX_RETRY_SECONDS)
     _client_process_ids.add(process_id)
     try:
-        return S3Store(
-            bucket,
-            config=config,
-            client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(seconds=120)},
-            # About 6 s of backoff. After that, the scheduler stalls the job and repeats the task.
-            retry_config={"max_retries": _MAX_RETRY_COUNT, "backoff": {"max_backoff": timedelta(seconds=3)}},
-        )
+        return S3Store(bucket, config=config, client_options=options, retry_config=retry_config)
     except Exception as error:
         raise PlanningError(f"the AWS_* variables are incomplete or invalid ({type(error).__name__})") from None
 

@@ -61,4 +61,4 @@ def _read_server_name(endpoint: str) -> str:
                 if response.status < 500 and response.status != 429:
                     return str(response.headers.get("Server", ""))
         time.sleep(delay_seconds)
-    raise OSError(errno.EREMOTEIO, "the object store is unavailable", endpoint)
+    raise OSError(errno.EREMOTEIO, client.OUTAGE_TEXT, endpoint)

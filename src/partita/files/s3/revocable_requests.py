@@ -43,10 +43,10 @@ class SignedDeletion(NamedTuple):
 
 def start_upload(url: str, content: bytes) -> Upload:
     """The object is unchanged until complete_upload."""
-    with _send_request(url) as (botocore_client, location):
+    with send_request(url) as (botocore_client, location):
         upload_id = botocore_client.create_multipart_upload(**location)["UploadId"]
     try:
-        with _send_request(url) as (botocore_client, location):
+        with send_request(url) as (botocore_client, location):
             part = botocore_client.upload_part(**location, UploadId=upload_id, PartNumber=1, Body=content)
     except OSError as error:
         with suppress(OSError):
@@ -63,7 +63,7 @@ def complete_upload(upload: Upload, replaced_version: ObjectVersion | None) -> b
     condition = {"IfMatch": f'"{replaced_version.token}"'} if replaced_version else {"IfNoneMatch": "*"}
     parts = {"Parts": [{"PartNumber": 1, "ETag": upload.part_tag}]}
     try:
-        with _send_request(upload.url) as (botocore_client, location):
+        with send_request(upload.url) as (botocore_client, location):
             botocore_client.complete_multipart_upload(
                 **location, UploadId=upload.upload_id, MultipartUpload=parts, **condition
             )
@@ -76,14 +76,14 @@ def complete_upload(upload: Upload, replaced_version: ObjectVersion | None) -> b
 
 def abort_upload(upload: Upload) -> None:
     """Afterwards the upload has completed, or never will."""
-    with suppress(FileNotFoundError), _send_request(upload.url) as (botocore_client, location):
+    with suppress(FileNotFoundError), send_request(upload.url) as (botocore_client, location):
         botocore_client.abort_multipart_upload(**location, UploadId=upload.upload_id)
 
 
 def sign_deletion(url: str, valid_seconds: float) -> SignedDeletion:
     """The signature has this machine's time, which may be behind the server's."""
     valid_seconds = math.ceil(valid_seconds + max(read_server_time(url) - time.time(), 0))
-    with _send_request(url) as (botocore_client, location):
+    with send_request(url) as (botocore_client, location):
         signed_url = botocore_client.generate_presigned_url("delete_object", location, valid_seconds)
     return SignedDeletion(url, signed_url, time.time() + valid_seconds)
 
@@ -98,14 +98,14 @@ def send_deletion(deletion: SignedDeletion, version: ObjectVersion) -> None:
     session = URLLib3Session(
         _find_ca_file() or True, proxies=get_environ_proxies(deletion.signed_url), timeout=_TIMEOUT_SECONDS
     )
-    with suppress(FileExistsError, FileNotFoundError), _send_request(deletion.url):
+    with suppress(FileExistsError, FileNotFoundError), send_request(deletion.url):
         if (status := session.send(request).status_code) >= 300:
             raise _build_error(deletion.url, status, "")
 
 
 def read_server_time(url: str) -> float:
     """Returns Unix time, rounded down to a second. The object may be absent."""
-    with _send_request(url) as (botocore_client, location):
+    with send_request(url) as (botocore_client, location):
         try:
             response = botocore_client.head_object(**location)
         except botocore_client.exceptions.ClientError as error:
@@ -125,13 +125,13 @@ def _replace_absence(error: OSError) -> OSError:
 
 
 @contextmanager
-def _send_request(url: str) -> Iterator[tuple[Any, dict[str, str]]]:
+def send_request(url: str) -> Iterator[tuple[Any, dict[str, str]]]:
     """Yields the client, and the arguments that name the object."""
     bucket, key = client.split_url(url)
     botocore_client = _create_client(os.getpid())
     from botocore.exceptions import BotoCoreError, ClientError
 
-    client.request_totals.add_requests()
+    client.start_request(url)
     try:
         yield botocore_client, {"Bucket": bucket, "Key": key}
     except ClientError as error:
@@ -144,7 +144,7 @@ def _send_request(url: str) -> Iterator[tuple[Any, dict[str, str]]]:
 def _build_error(url: str, status: int, code: str) -> Exception:
     if status == 412 or code == "PreconditionFailed":
         return FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
-    if status == 404 and code in ("NoSuchUpload", "NoSuchKey", ""):
+    if status == 404 and code in ("NoSuchUpload", "NoSuchKey", "404", ""):
         return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), url)
     return client.translate_error(url, Exception(f"status code: {status} <Code>{code}</Code>"))
 

@@ -19,6 +19,7 @@ from partita.model.assignment import StagingDirectory
 from partita.model.errors import PlanningError
 from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, Published
 from partita.model.object_version import ObjectVersion
+from partita.model.paths import is_object_url
 from partita.model.plan import TableSink
 from partita.storage import layout
 from partita.storage.commit_tickets import check_ticket
@@ -113,7 +114,13 @@ class ObjectTablePublisher(VersionPublisher):
         )
 
     def publish(self) -> Outcome:
-        table, refusal = self._table, self._start_commit()
+        table, denial = self._table, None
+        try:
+            refusal = self._start_commit()
+        except PermissionError as error:
+            if not is_object_url(str(error.filename)):
+                raise
+            refusal, denial = "", describe_error(error)
         entry_uploads = self._entry_requests.close()
         self._retract_checkpoint(entry_uploads, self._version - 1, self._intent.previous_entry_hash)
         is_committed = None if refusal else self._metadata_requests.has_requests() or self._read_commit_status()
@@ -129,7 +136,11 @@ class ObjectTablePublisher(VersionPublisher):
         if is_committed:
             return Published(time.time())
         if is_committed is None and not refusal:
-            return self._build_unknown_outcome()
+            # If the manifest is gone, a sent entry may have been removed with the table.
+            is_sent = any(record.upload.url == table.resolve_path(self._entry_path) for record in entry_uploads)
+            if not denial or (is_sent and find_output_manifest(table, self._directory) is None):
+                return self._build_unknown_outcome()
+            refusal = denial
         return build_version_failure(table.directory, self._version, refusal or CONFLICT_REASON)
 
     def clean_up(self) -> None:
