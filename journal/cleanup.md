@@ -27,7 +27,7 @@ its cleanup, instead of after 11 to 16 minutes. It costs three more changes for 
 
 The order is open, unlink, a forced `stat`, and a truncation only at a link count of 0. MooseFS refuses a link to such a file, so no later name can appear.
 Only exchange files qualify, because their readers verify every byte. A task's output file may once have been published, and another program may still read it.
-So the files of a cancelled job's output, and compacted files, keep their space as before. Other file systems get no truncation, because their link counts are unchecked.
+Output files that [provably were not](bugs/bug-unpublished-output-keeps-space.md) are renamed to qualify. Other file systems get no truncation, because their link counts are unchecked.
 
 Consumed exchange files are now also deleted when a compaction of several tasks starts. They had filled a cluster's storage at that step.
 

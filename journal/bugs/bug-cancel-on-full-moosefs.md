@@ -11,6 +11,8 @@ cancellation and exited with 0, and the driver removed the job directory about t
 **Rejected.** Checking the free space first: `statvfs` reported 63 MiB while no chunk could be created, and 0 on an empty service
 that had just started.
 
-**Limit.** The kernel delayed the exit, though not the message, until the blocked write failed: 122 s in all.
+**Second fix.** The kernel delayed the exit until the blocked write failed, so a caller got no answer for 122 s. Below 2% or
+1 GiB of free space on MooseFS, `cancel` now links the reserved decision at once. A wrong estimate costs only the user's name in
+the record, or the delay (`tests/moosefs/test_space_release.py`).
 
 **Test.** `tests/faults/test_client_deadlines.py`

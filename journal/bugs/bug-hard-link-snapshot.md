@@ -10,8 +10,8 @@ its verdict refused that.
 **Fix.** Only an allowing verdict leads to a link, and only the log commits a job. A driver that finds no table first
 competes for a refusing verdict, so the count matters only if a link was allowed.
 
-**Limit.** With such a snapshot, a job whose table is deleted after an allowing verdict waits. Its status names the
-snapshot.
+**Since then.** With such a snapshot, a job whose table was deleted after an allowing verdict used to wait. It now ends
+with the outcome `unknown`, as it does without a snapshot.
 
 **Cost.** None measured.
 

@@ -310,3 +310,10 @@ def test_refused_link_stays_a_failure_if_its_decision_cannot_be_written(job, pat
     assert (history := job.publish()).job_state == "failed"
     assert "space" in history.failure_message
     assert_table_equals(path, "SELECT 0 AS id")
+
+
+def test_job_ends_if_its_table_is_removed_beside_a_hard_link_snapshot(job, path, tmp_path):
+    interrupt_commit(job, "link", "_delta_log")
+    subprocess.run(["cp", "-al", job.store.storage.directory, tmp_path / "snapshot"], check=True)
+    shutil.rmtree(path)
+    assert job.publish().job_state == "unknown"

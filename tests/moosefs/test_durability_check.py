@@ -60,6 +60,14 @@ def test_mount_with_its_own_fsname_is_checked(tmp_path, monkeypatch):
         result = run_partita(service, "run", root / "job.sql", "--slots", 1)
         assert result.returncode == 2 and "CHANGELOG_SAVE_MODE = 1 instead of 2" in result.stderr, result.stderr
         assert is_moosefs_device(root.stat().st_dev)
+        (root / "project").mkdir()
+        (bind_path := tmp_path / "project").mkdir()
+        subprocess.run(["mount", "--bind", root / "project", bind_path], check=True)
+        try:
+            result = run_partita(service, "driver", "--storage", bind_path / "storage")
+        finally:
+            subprocess.run(["umount", "--lazy", bind_path], check=True)
+        assert result.returncode == 2 and "CHANGELOG_SAVE_MODE = 1 instead of 2" in result.stderr, result.stderr
         with monkeypatch.context() as context, pytest.raises(UsageError, match="fsname hides its master"):
             context.setattr(Path, "read_text", deny_reading)  # As for any user but root.
             check_durability(PosixStorage(root))

@@ -2,22 +2,29 @@
 
 import errno
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
-from partita.storage.cleanup import discard_directory, remove_entries
+from partita.client.job import JobClient
+from partita.model.job import Cancellation
+from partita.storage.cleanup import clean_up_job, discard_directory, remove_entries, remove_unrecorded_files
 from partita.storage.close_pacing import CloseBudget
+from partita.storage.committer import publish_output
 from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
+from partita.storage.reserve import write_reserved_decisions
 from partita.storage.space_release import MIN_TRUNCATED_BYTES
 from partita.storage.write_slots import hold_write_slot, mark_driver_mount
 from tests.support.cluster import wait_until
 from tests.support.intercepted_storage import intercept_once, run_before
+from tests.support.jobs import create_job, stage_files, write_output_file
 from tools.moosefs import MooseFs, get_skip_reason, run_local_moosefs
 
 CONTENT = b"x" * MIN_TRUNCATED_BYTES
@@ -57,6 +64,29 @@ def read_sizes_after_removal(storage, names):
 
 def test_only_an_exchange_file_is_truncated(storage):
     assert read_sizes_after_removal(storage, ["0.exchange", "_0.part"]) == [0, len(CONTENT)]
+
+
+@pytest.mark.parametrize("ending", ["failed attempt", "cancelled", "committed", "output removed"])
+def test_output_file_is_truncated_only_if_it_was_never_published(storage, ending):
+    store = create_job(storage, "parts", output_path := Path(f"{storage.directory}-output"))
+    output_file = write_output_file(store, "_0.part", [index * 7919 for index in range(300_000)])
+    storage.write_file(f"{store.job_directory}/_1.part", CONTENT)
+    directory = Path(storage.resolve_path(store.job_directory))
+    with (directory / "_0.part").open("rb") as file, (directory / "_1.part").open("rb") as lost_file:
+        if ending == "failed attempt":
+            remove_unrecorded_files(store, ["_1.part"])
+        elif ending == "cancelled":
+            clean_up_job(store, store.commit_latest_decision(Cancellation()))
+        else:
+            history = store.commit_decision(store.read_history(), stage_files(store, [output_file]))
+            history = publish_output(store, store.read_spec(), history)
+            next(output_path.glob("*.parquet")).unlink()  # Its reader still has it open.
+            if ending == "output removed":
+                shutil.rmtree(output_path)
+            clean_up_job(store, history)
+        assert output_file.size_bytes > MIN_TRUNCATED_BYTES
+        assert len(file.read()) == (0 if ending == "cancelled" else output_file.size_bytes)
+        assert lost_file.read() == (CONTENT if ending == "output removed" else b"")
 
 
 def test_process_opens_a_bounded_number_of_files_for_truncation(storage, monkeypatch):
@@ -167,3 +197,12 @@ def test_write_slots_expire_only_while_their_holder_is_paused(storage):
             acquisition.result(30)
         finally:
             holder.kill()
+
+
+def test_cancel_starts_no_write_on_a_nearly_full_mount(storage, monkeypatch):
+    write_reserved_decisions(storage)
+    store = create_job(storage, "full", Path(f"{storage.directory}-output"))
+    usage = shutil.disk_usage(storage.directory)._replace(free=63 << 20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    client = intercept_once(storage, "write_file", "decision-0", lambda _: pytest.fail("the write would block"))
+    assert JobClient.open(client, store.job_id).cancel() == "cancelled"

@@ -1,5 +1,6 @@
 """The removal of the trash holds up no job, and the workers share it."""
 
+import errno
 import os
 import threading
 import time
@@ -100,3 +101,21 @@ def test_name_that_is_not_utf8_is_left_to_the_driver(storage):
     directory = create_discarded_directory(storage, ["0.task"])
     (directory / os.fsdecode(b"note\xff")).touch()
     assert select_discarded_files(storage, [f"trash/{TOKEN}"]) == [f"trash/{TOKEN}/0.task"]
+
+
+def test_file_that_nfs_keeps_until_its_close_blocks_no_other_removal(storage, monkeypatch):
+    def remove_unless_busy(client, path):
+        if path.startswith(".nfs"):
+            raise OSError(errno.EBUSY, os.strerror(errno.EBUSY), path)
+        remove_file(client, path)
+
+    remove_file = PosixStorage.remove_file
+    directory = create_discarded_directory(storage, [".nfs0001", "0.part", "1.part"])
+    for name in ("a", "b"):
+        (directory / name).mkdir()
+        (directory / name / ".nfs0002").touch()
+        (directory / name / "2.part").touch()
+    with monkeypatch.context() as patch:
+        patch.setattr(PosixStorage, "remove_file", remove_unless_busy)
+        assert empty_trash(storage) == (4, [])
+    assert empty_trash(storage) == (3, []) and not directory.exists()

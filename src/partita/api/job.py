@@ -25,6 +25,7 @@ from partita.model.status import JobStatus
 from partita.storage import layout
 from partita.storage.cleanup import remove_tree
 from partita.storage.commit_directory import create_glob_guard, link_glob_guards
+from partita.storage.interface import translate_storage_errors
 from partita.storage.posix import PosixStorage
 from partita.udf.sources import check_not_importing
 
@@ -211,15 +212,18 @@ class JobLauncher:
     @contextlib.contextmanager
     def create_result_directory(self) -> Iterator[str]:
         """A temporary directory that the cluster can publish into. gc removes one that a dead client left."""
-        if isinstance(self._target, ClusterSize):
-            directory = tempfile.mkdtemp(prefix="partita-result-")
-        else:
-            directory = self._target.resolve_path(f"{layout.RESULT_PREFIX}{self._target.generate_token()}")
-            call_unless_blocked(partial(self._target.create_directory, directory))
-            call_unless_blocked(partial(create_glob_guard, self._target, directory))
-            guard_names = layout.list_text_guard_names([get_extension("json", "uncompressed")])
-            call_unless_blocked(partial(link_glob_guards, self._target, directory, guard_names))
+        with translate_storage_errors():
+            if isinstance(self._target, ClusterSize):
+                directory = tempfile.mkdtemp(prefix="partita-result-")
+            else:
+                directory = self._target.resolve_path(f"{layout.RESULT_PREFIX}{self._target.generate_token()}")
+                call_unless_blocked(partial(self._target.create_directory, directory))
         try:
+            if not isinstance(self._target, ClusterSize):
+                with translate_storage_errors():
+                    call_unless_blocked(partial(create_glob_guard, self._target, directory))
+                    guard_names = layout.list_text_guard_names([get_extension("json", "uncompressed")])
+                    call_unless_blocked(partial(link_glob_guards, self._target, directory, guard_names))
             yield directory
         finally:
             with contextlib.suppress(OSError):

@@ -39,6 +39,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
+from partita.storage.reserve import may_block_writes
 from partita.storage.submission import get_user_name
 
 _logger = logging.getLogger(__name__)
@@ -209,10 +210,14 @@ class JobClient:
             with self._report_unknown_outcome():
                 _call_with_deadline(partial(record_earlier_commit, self.store, self.spec, intent), deadline)
         cancellation = Cancellation(get_user_name(), time.time())
-        commit = start_daemon_call(self.store.commit_latest_decision, cancellation)
         with self._report_unknown_outcome():
-            is_blocked = wait([commit], _CANCEL_WRITE_SECONDS).not_done
-            history = self.store.link_reserved_decision(cancellation) if is_blocked else commit.result()
+            # A blocked write would also delay the exit of this process.
+            is_full = may_block_writes(self.storage, cancellation)
+            commit = None if is_full else start_daemon_call(self.store.commit_latest_decision, cancellation)
+            if commit and wait([commit], _CANCEL_WRITE_SECONDS).done:
+                history = commit.result()
+            else:
+                history = self.store.link_reserved_decision(cancellation)
             self._confirm_outcome(history, time.monotonic() + _REVOKE_TICKETS_SECONDS)
         self.notify_driver()
         return history.job_state

@@ -17,6 +17,7 @@ from partita.client.applied_writes import (
 from partita.client.discovery import ClusterConnection, connect_to_cluster
 from partita.client.errors import ChangedJobInputError, OutcomeUnknownError
 from partita.client.job import JobClient
+from partita.client.outages import repeat_during_outage
 from partita.client.permissions import read_output_umask
 from partita.client.planning import plan_request, read_output_head
 from partita.client.request import JobRequest
@@ -82,6 +83,7 @@ def submit_to_cluster(
     return submission
 
 
+@repeat_during_outage
 def submit_request(
     storage: PosixStorage, request: JobRequest, script: Script, finish_commits: Callable[[], object] | None = None
 ) -> Submission | JobStatus:

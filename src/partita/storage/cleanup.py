@@ -11,6 +11,7 @@ from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.reserve import ignore_full_storage
+from partita.storage.unpublished_files import mark_unpublished_files, mark_unrecorded_files
 
 _MAX_REMOVAL_RETRIES = 3
 _STAT_BATCH_SIZE = 1024
@@ -34,6 +35,7 @@ def clean_up_job(store: JobStore, history: JobHistory) -> int:
         if not is_present(store.storage, store.job_directory):
             store.storage.get_info(layout.TRASH_DIRECTORY)  # Raises if the file system is not mounted.
             return 0
+        mark_unpublished_files(store, history)
         with ignore_full_storage():
             records.create_directory(name)
             root_path = f"{store.record_directory}/{name}/../../../"
@@ -47,6 +49,11 @@ def clean_up_job(store: JobStore, history: JobHistory) -> int:
 def remove_intermediate_files(store: JobStore, paths: Sequence[str]) -> None:
     """Remove files, relative to the job directory, that no task can need. Absent files are ignored."""
     remove_entries(store.storage, store.job_directory, paths, is_intermediate=True)
+
+
+def remove_unrecorded_files(store: JobStore, paths: Sequence[str]) -> None:
+    """Like remove_intermediate_files, for an attempt's own files that no record names. They may be truncated."""
+    remove_intermediate_files(store, mark_unrecorded_files(store, paths))
 
 
 def discard_directory(storage: Storage, path: str, root_path: str = "") -> int:
@@ -136,7 +143,8 @@ def remove_tree(
 ) -> int:
     """Remove a directory tree, which others may be removing too. Return the number of files that this call removed.
 
-    If path is a symbolic link or a file, only that entry is removed. is_intermediate selects Storage.discard_file.
+    If path is a symbolic link or a file, only that entry is removed. is_intermediate selects Storage.discard_file,
+    and leaves a directory that is still in use to a later call.
     """
     file_count = 0
     try:
@@ -157,10 +165,10 @@ def remove_tree(
     except FileNotFoundError:
         pass
     except OSError as error:
-        if error.errno != errno.ENOTEMPTY or not max_retries:
+        if error.errno != errno.ENOTEMPTY or not (max_retries or is_intermediate):
             raise
         # Until it is removed, a late attempt can reach the directory through a cached entry or an open descriptor.
-        file_count += remove_tree(storage, path, is_intermediate, max_retries - 1)
+        file_count += remove_tree(storage, path, is_intermediate, max_retries - 1) if max_retries else 0
     return file_count
 
 
@@ -202,6 +210,10 @@ def _remove_children(directory: Storage, names: Sequence[str], is_intermediate: 
                 if not directory.get_info(name).is_directory:
                     raise
                 subdirectories.append(name)
+            return False
+        except OSError as error:
+            if error.errno != errno.EBUSY:  # NFS renames a removed file while it is open, and removes it at its close.
+                raise
             return False
         return True
 

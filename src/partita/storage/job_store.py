@@ -39,7 +39,12 @@ from partita.storage.records import (
     try_create_inline,
     unframe_payload,
 )
-from partita.storage.reserve import find_reserved_decision, get_reserved_path, ignore_full_storage
+from partita.storage.reserve import (
+    find_reserved_decision,
+    get_reserved_path,
+    ignore_full_storage,
+    retry_with_reserved_inodes,
+)
 
 _MAX_ADAPTIVE_GENERATION_COUNT = 8
 _HIDDEN_RECORD_DELAYS = (0.2, 1.0, 2.0, 4.0, 8.0, 8.0, 8.0)
@@ -286,9 +291,7 @@ class JobStore:
         while history.allows(decision):
             with self.open_record_directory() as directory:
                 with suppress(FileExistsError):
-                    directory.link(
-                        self.storage.resolve_path(get_reserved_path(decision)), _format_decision_name(history)
-                    )
+                    self._link_reserved_record(directory, get_reserved_path(decision), _format_decision_name(history))
                 previous_history, history = history, self._read_decisions(directory, history)
             if history == previous_history:
                 raise StorageUnavailableError(f"the decision of job {self.job_id} is absent after its link")
@@ -318,7 +321,7 @@ class JobStore:
                 if (reserved_path := find_reserved_decision(decision, error)) is None:
                     raise
                 with suppress(OSError):
-                    directory.link(self.storage.resolve_path(reserved_path), name)
+                    self._link_reserved_record(directory, reserved_path, name)
                 if (current_history := self._read_decisions(directory, history)) == history:
                     raise
                 return current_history
@@ -333,6 +336,9 @@ class JobStore:
     def _read_listing_record(self) -> tuple[str, bytes]:
         with self.open_record_directory() as directory:
             return f"{self.record_directory}/{layout.LISTINGS_NAME}", directory.read_file(layout.LISTINGS_NAME)
+
+    def _link_reserved_record(self, directory: Storage, path: str, name: str) -> None:
+        retry_with_reserved_inodes(self.storage, partial(directory.link, self.storage.resolve_path(path), name))
 
     def _create_record(self, name: str, data: bytes, crash_points: tuple[CrashPoint, CrashPoint]) -> bytes:
         """Compete for a name in the job directory, and return the winner's content."""

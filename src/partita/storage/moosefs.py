@@ -84,7 +84,8 @@ def _find_checked_mount(directory: Path) -> Mount | None:
     mount = find_mount(directory, read_mount_table())
     if mount is None or not mount.is_moosefs():
         return None
-    return None if any((parent / ACCEPTANCE_NAME).exists() for parent in (directory, *directory.parents)) else mount
+    directories = (directory, *directory.parents, Path(mount.find_moosefs_root() or directory))
+    return None if any((parent / ACCEPTANCE_NAME).exists() for parent in directories) else mount
 
 
 def _find_master(directory: Path) -> _Address | None:
@@ -95,7 +96,7 @@ def _find_master(directory: Path) -> _Address | None:
     host, _, port = mount.source.removeprefix("mfs#").partition("/")[0].rpartition(":")
     if not (mount.has_moosefs_name and port.isdigit()):
         try:
-            lines = Path(mount.mount_point, ".params").read_text().splitlines()
+            lines = Path(mount.find_moosefs_root() or mount.mount_point, ".params").read_text().splitlines()
         except (FileNotFoundError, PermissionError):
             return None
         parameters = dict(line.partition(": ")[::2] for line in lines)

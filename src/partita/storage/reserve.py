@@ -7,17 +7,21 @@ files are reserved too, whose removal makes room for a link.
 """
 
 import posixpath
+import shutil
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
+from partita.files.posix.file_systems import is_moosefs_device
 from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision, UnknownOutcome
 from partita.storage.crash_points import CrashPoint
 from partita.storage.interface import Result, Storage, read_if_present, translate_storage_errors
 from partita.storage.layout import RESERVE_DIRECTORY, TEMPORARY_SUFFIX
 from partita.storage.records import NO_SPACE_ERRNOS as NO_SPACE_ERRNOS
 from partita.storage.records import create_exclusively, encode_record, remove_after_error
+from partita.storage.write_slots import MIN_AVAILABLE_FRACTION
 
+_MIN_AVAILABLE_BYTES = 1 << 30
 _SPACE_NAME = "space"
 _SPACE_BYTES = 64 << 10
 COMMIT_BLOCK_NAMES = tuple(f"block-{index}" for index in range(10))
@@ -117,6 +121,18 @@ def find_reserved_decision(decision: RunDecision, error: OSError) -> str | None:
     if is_reserved and not names_backup and error.errno in NO_SPACE_ERRNOS:
         return get_reserved_path(decision)
     return None
+
+
+def may_block_writes(storage: Storage, decision: RunDecision) -> bool:
+    """Whether decision has a reserved record, and storage is a MooseFS that may be full, where a write blocks.
+
+    A full one still reports up to 64 MiB for each chunkserver.
+    """
+    with suppress(OSError):
+        if is_moosefs_device(storage.get_info(get_reserved_path(decision)).device):
+            usage = shutil.disk_usage(storage.resolve_path(""))
+            return usage.free < max(usage.total * MIN_AVAILABLE_FRACTION, _MIN_AVAILABLE_BYTES)
+    return False
 
 
 def get_reserved_path(decision: RunDecision) -> str:

@@ -23,7 +23,7 @@ from partita.files.posix.file_systems import is_fuse_directory, is_moosefs_devic
 _SLOT_COUNT = 8
 _APPENDING_SLOT_COUNT = 6
 """The other slots let records pass the files of tasks."""
-_MIN_AVAILABLE_FRACTION = 0.02
+MIN_AVAILABLE_FRACTION = 0.02
 """A full MooseFS still reports up to 64 MiB for each chunkserver."""
 _MAX_WAIT_SECONDS = 20.0
 _POLL_SECONDS = 0.005
@@ -98,7 +98,7 @@ def _acquire_slot(storage_directory: str, descriptor: int, is_appending: bool) -
         while not _try_enter_slot(stack, device, slot_count):
             if (now := time.monotonic()) >= next_check_at:
                 status = os.fstatvfs(descriptor)
-                has_space = status.f_bavail > status.f_blocks * _MIN_AVAILABLE_FRACTION
+                has_space = status.f_bavail > status.f_blocks * MIN_AVAILABLE_FRACTION
                 if (has_space and not _has_driver(device)) or (not is_appending and os.fstat(descriptor).st_size):
                     break
                 is_full = status.f_blocks and not has_space  # Without a connected data server, the size is 0.

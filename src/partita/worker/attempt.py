@@ -32,7 +32,7 @@ from partita.model.requirements import collect_requirements
 from partita.model.task import GroupCleanup, GroupCommit, MergeTask, QueryTask, TaskResult
 from partita.scheduler.graph.layout import parse_set_name
 from partita.sources.defects import append_change_time
-from partita.storage.cleanup import remove_intermediate_files
+from partita.storage.cleanup import remove_intermediate_files, remove_unrecorded_files
 from partita.storage.committer import link_output_files
 from partita.storage.hot_key_values import append_hot_key_values
 from partita.storage.job_store import JobStore
@@ -121,7 +121,7 @@ class AttemptRunner:
                 _fail_job(store, _make_encodable(str(error)))
             # No manifest names these files, and on a full file system they would leave the retry no room.
             with suppress(errors.StorageUnavailableError):
-                remove_intermediate_files(store, context.allocated_paths)
+                remove_unrecorded_files(store, context.allocated_paths)
             if type(error) is errors.PermanentTaskError:
                 with suppress(errors.StorageUnavailableError, errors.CorruptRecordError, errors.JobNotFoundError):
                     if origin := describe_value_origin(str(error), plan, store.read_listings, memory_bytes):

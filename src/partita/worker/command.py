@@ -48,7 +48,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         from partita.control.logs import configure_logging
         from partita.worker.supervisor import run_supervisor
 
-        configure_logging(arguments.log_level)
+        configure_logging(arguments.log_level, has_event_loop=True)
         storage_directory, identity = read_storage_directory(arguments.storage)
         exits_with_parent = arguments.storage == FROM_PARENT
         run_supervisor(

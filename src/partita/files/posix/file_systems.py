@@ -35,12 +35,22 @@ class Mount(NamedTuple):
         return self.file_system == "fuse.mfs" or self.source.startswith("mfs#")
 
     def is_moosefs(self) -> bool:
-        """Under any name, the root of a MooseFS mount has a virtual file with a fixed inode number."""
-        if self.has_moosefs_name or self.file_system.partition(".")[0] != "fuse":
-            return self.has_moosefs_name
-        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-            return os.lstat(f"{self.mount_point}/.masterinfo").st_ino == _MASTER_INFO_INODE
-        return False
+        return self.has_moosefs_name or self.find_moosefs_root() is not None
+
+    def find_moosefs_root(self) -> str | None:
+        """Under any name, the root of a MooseFS mount has a virtual file with a fixed inode number.
+
+        A bind mount of a subdirectory lacks that file, so the other mount points of its device count too.
+        """
+        if self.file_system.partition(".")[0] != "fuse":
+            return None
+        rows = [line.split(b" ") for line in _read_mount_info()]
+        devices = [fields[2] for fields in rows if _decode_field(fields[4]) == self.mount_point][-1:]
+        for mount_point in (_decode_field(fields[4]) for fields in rows if fields[2] in devices):
+            with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+                if os.lstat(f"{mount_point}/.masterinfo").st_ino == _MASTER_INFO_INODE:
+                    return mount_point
+        return None
 
 
 def is_on_network_mount(path: str) -> bool:
@@ -81,11 +91,15 @@ def is_moosefs_device(device: int) -> bool:
 
 def _find_device_mount(device: int) -> Mount | None:
     device_field = f"{os.major(device)}:{os.minor(device)}".encode()
-    for line in Path("/proc/self/mountinfo").read_bytes().splitlines():
+    for line in _read_mount_info():
         if (fields := line.split(b" "))[2] == device_field:
             file_system, source, options = map(_decode_field, fields[fields.index(b"-") + 1 :])
             return Mount(file_system, options.split(","), source, _decode_field(fields[4]))
     return None
+
+
+def _read_mount_info() -> list[bytes]:
+    return Path("/proc/self/mountinfo").read_bytes().splitlines()
 
 
 def _decode_field(field: bytes) -> str:

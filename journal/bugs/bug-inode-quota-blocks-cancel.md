@@ -1,0 +1,13 @@
+# A job that exhausted an inode quota could not end
+
+**Found by** a tester (a model).
+
+**Symptom.** On MooseFS it stayed `stalled`, and `cancel` exited with 5, so nothing released its files.
+
+**Cause.** A decision on full storage is a hard link to a reserved record, and MooseFS counts each link as an inode.
+
+**Fix.** The driver also reserves eight empty files. A refused link removes one of them and is repeated.
+
+**Rejected.** Renaming a reserved record needs no inode, but can replace a competing decision. **Limit.** A quota that is exceeded by more than eight inodes still refuses the link.
+
+**Test.** `tests/storage/test_full_storage.py`
