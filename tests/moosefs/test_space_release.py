@@ -1,24 +1,31 @@
 """A removal frees the space of an exchange file at once, and never changes a file that has another name."""
 
 import errno
+import math
 import os
 import shutil
 import signal
 import socket
+import stat
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 
 from partita.client.job import JobClient
-from partita.model.job import Cancellation
+from partita.control.threads import start_daemon_call
+from partita.driver.node import _probe_unless_full
+from partita.model.job import Cancellation, EpochRecord, Failure, JobHistory
 from partita.storage.cleanup import clean_up_job, discard_directory, remove_entries, remove_unrecorded_files
 from partita.storage.close_pacing import CloseBudget
+from partita.storage.cluster import claim_epoch
 from partita.storage.committer import publish_output
 from partita.storage.mount import initialize_storage
 from partita.storage.posix import PosixStorage
+from partita.storage.reports import write_status
 from partita.storage.reserve import write_reserved_decisions
 from partita.storage.space_release import MIN_TRUNCATED_BYTES
 from partita.storage.write_slots import hold_write_slot, mark_driver_mount
@@ -199,10 +206,36 @@ def test_write_slots_expire_only_while_their_holder_is_paused(storage):
             holder.kill()
 
 
+@pytest.mark.parametrize("has_space", [False, True], ids=["full", "quota"])
+def test_blocked_write_delays_no_takeover_and_no_failure(storage, monkeypatch, has_space):
+    def sync_after_release(descriptor):
+        if stat.S_ISREG(os.fstat(descriptor).st_mode):
+            is_released.wait()
+
+    write_reserved_decisions(storage)
+    store, is_released = create_job(storage, "blocked", Path(f"{storage.directory}-output")), threading.Event()
+    usage = shutil.disk_usage(storage.directory)._replace(total=1 << 40, free=1 << 39 if has_space else 63 << 20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    monkeypatch.setattr("partita.storage.blocked_writes._CHECK_SECONDS", 0.3)
+    monkeypatch.setattr("partita.storage.blocked_writes._MAX_WRITE_SECONDS", 0.3 if has_space else math.inf)
+    monkeypatch.setattr(os, "fsync", sync_after_release)
+    try:
+        record = EpochRecord(1, "driver", "127.0.0.1", 0)
+        assert start_daemon_call(claim_epoch, storage, record).result(60) == record
+        assert "No space" in str(start_daemon_call(write_status, store, JobHistory(), "status").exception(60))
+        start_daemon_call(_probe_unless_full, storage).result(60)
+        assert start_daemon_call(store.commit_latest_decision, Failure("stalled", 1.0)).result(60).state == "failed"
+    finally:
+        is_released.set()
+    wait_until(
+        lambda: not list(Path(storage.directory).rglob("*.tmp")), "the abandoned writes have removed their files"
+    )
+
+
 def test_cancel_starts_no_write_on_a_nearly_full_mount(storage, monkeypatch):
     write_reserved_decisions(storage)
     store = create_job(storage, "full", Path(f"{storage.directory}-output"))
-    usage = shutil.disk_usage(storage.directory)._replace(free=63 << 20)
+    usage = shutil.disk_usage(storage.directory)._replace(total=1 << 40, free=63 << 20)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     client = intercept_once(storage, "write_file", "decision-0", lambda _: pytest.fail("the write would block"))
     assert JobClient.open(client, store.job_id).cancel() == "cancelled"

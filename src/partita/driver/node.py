@@ -32,6 +32,7 @@ from partita.driver.server import ControlServer
 from partita.files.posix.file_systems import is_network_mounted, is_on_network_mount
 from partita.model.errors import StorageUnavailableError
 from partita.scheduler.config import apply_change_seconds, build_config
+from partita.storage.blocked_writes import limit_blocked_writes
 from partita.storage.cluster import find_latest_epoch_number
 from partita.storage.moosefs import check_durability, measure_change_seconds
 from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
@@ -153,6 +154,7 @@ class DriverNode:
         )
 
 
+@limit_blocked_writes()
 def _probe_unless_full(storage: PosixStorage) -> None:
     """Only a driver can end the jobs that fill the file system, and an earlier driver has probed it."""
     try:

@@ -10,6 +10,7 @@ import msgspec
 from partita.model.errors import UsageError
 from partita.model.job import EpochRecord
 from partita.storage import layout
+from partita.storage.blocked_writes import limit_blocked_writes
 from partita.storage.crash_points import CrashPoint
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
 from partita.storage.records import create_exclusively, decode_record, encode_record, remove_after_error, replace_file
@@ -59,6 +60,7 @@ def remove_nonce(storage: Storage, nonce: str) -> None:
 
 
 @translate_storage_errors()
+@limit_blocked_writes()
 def claim_epoch(storage: Storage, record: EpochRecord) -> EpochRecord:
     """Compete for record.epoch and return the winner. Repeat the call after StorageUnavailableError."""
     path = layout.get_epoch_path(record.epoch)

@@ -3,6 +3,7 @@
 import errno
 import os
 import stat
+import sys
 import timeit
 from collections.abc import Callable
 from contextlib import suppress
@@ -11,6 +12,7 @@ from pathlib import Path
 from partita.files.posix.file_systems import find_mount_hazard, is_network_mounted, read_mount_table
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage import layout
+from partita.storage.blocked_writes import BlockedWriteError
 from partita.storage.cleanup import remove_tree
 from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.interface import Storage, is_present, translate_storage_errors
@@ -118,7 +120,8 @@ def probe_mount(storage: Storage) -> None:
         raise UsageError(_describe_unsupported_mount(str(error))) from error
     finally:
         with suppress(OSError):
-            remove_tree(storage, directory)
+            if not isinstance(sys.exception(), BlockedWriteError):  # gc then removes it.
+                remove_tree(storage, directory)
 
 
 @translate_storage_errors()

@@ -19,6 +19,7 @@ from partita.files.posix.file_systems import is_fuse_directory, is_moosefs_devic
 from partita.files.posix.real_paths import resolve_real_path
 from partita.files.posix.revalidation import confirm_absence, is_absent_on_fuse, revalidate_path
 from partita.model.paths import join_path
+from partita.storage.blocked_writes import is_write_limited, wait_for_write, write_unless_blocked
 from partita.storage.close_pacing import deferred_closer, is_on_moosefs
 from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.file_modes import StorageWriters
@@ -107,6 +108,8 @@ class PosixStorage:
             yield descriptor
 
     def write_file(self, path: str, data: bytes, *, is_secret: bool = False) -> None:
+        if is_write_limited() and is_on_moosefs(self._root.directory):
+            return self._write_unless_blocked(path, data, is_secret)
         # No O_EXCL: the name is unique, and a resent create can report EEXIST for the caller's own file.
         with self._open(path, os.O_RDWR | os.O_CREAT, 0o600 if is_secret else 0o666) as descriptor:
             if is_secret:
@@ -253,6 +256,20 @@ class PosixStorage:
             return [future.result() for future in futures]
         get_path = (lambda _: f"{self._root.directory}/") if is_latency_bound else None
         return run_parallel(function, items, get_path, min_items_per_thread=min_items_per_thread)
+
+    def _write_unless_blocked(self, path: str, data: bytes, is_secret: bool) -> None:
+        """The write has its own descriptor of the directory, because it may outlive the caller's."""
+        stack, (directory_path, name) = ExitStack(), os.path.split(path)
+        directory = stack.enter_context(self.open_directory(directory_path))
+
+        def finish(is_abandoned: bool) -> None:
+            with stack, suppress(OSError):
+                if is_abandoned:
+                    directory.remove_file(name)
+
+        read_file = partial(self._root.read_file, use_cache=False)
+        wait_until_done = partial(wait_for_write, storage_directory=self._root.directory, read_file=read_file)
+        write_unless_blocked(partial(directory.write_file, name, data, is_secret=is_secret), finish, wait_until_done)
 
     def _should_truncate(self, path: str) -> bool:
         """Only the readers of exchange files are known to verify the size. These attributes may be cached."""

@@ -17,6 +17,7 @@ import xxhash
 from partita.model import thresholds
 from partita.model.errors import CorruptRecordError, FormatVersionError, StorageUnavailableError
 from partita.model.job import FORMAT_VERSION
+from partita.storage.blocked_writes import BlockedWriteError
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import NO_SYMLINK_ERRNOS, Storage, read_if_present, translate_storage_errors
 from partita.storage.layout import EPOCHS_DIRECTORY, TEMPORARY_SUFFIX
@@ -246,7 +247,7 @@ def remove_after_error(storage: Storage, temporary_path: str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno in NO_SPACE_ERRNOS:
+        if error.errno in NO_SPACE_ERRNOS and not isinstance(error, BlockedWriteError):
             with suppress(OSError):
                 storage.remove_file(temporary_path)
         raise

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from partita.model.job import JobHistory
 from partita.storage import layout
+from partita.storage.blocked_writes import limit_blocked_writes
 from partita.storage.interface import list_if_present, read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
 from partita.storage.records import (
@@ -17,6 +18,7 @@ from partita.storage.records import (
 
 
 @translate_storage_errors()
+@limit_blocked_writes()
 def write_status(store: JobStore, history: JobHistory, status: object) -> None:
     """Store status under the length of history, so that a late driver cannot replace the status of a later run."""
     path = f"{store.record_directory}/{layout.STATUS_PREFIX}{len(history.decisions)}"

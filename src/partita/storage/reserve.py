@@ -7,21 +7,19 @@ files are reserved too, whose removal makes room for a link.
 """
 
 import posixpath
-import shutil
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
 from partita.files.posix.file_systems import is_moosefs_device
 from partita.model.job import Cancellation, Expiration, Failure, Published, RunDecision, UnknownOutcome
+from partita.storage.blocked_writes import is_nearly_full
 from partita.storage.crash_points import CrashPoint
 from partita.storage.interface import Result, Storage, read_if_present, translate_storage_errors
 from partita.storage.layout import RESERVE_DIRECTORY, TEMPORARY_SUFFIX
 from partita.storage.records import NO_SPACE_ERRNOS as NO_SPACE_ERRNOS
 from partita.storage.records import create_exclusively, encode_record, remove_after_error
-from partita.storage.write_slots import MIN_AVAILABLE_FRACTION
 
-_MIN_AVAILABLE_BYTES = 1 << 30
 _SPACE_NAME = "space"
 _SPACE_BYTES = 64 << 10
 COMMIT_BLOCK_NAMES = tuple(f"block-{index}" for index in range(10))
@@ -115,23 +113,20 @@ def retry_with_reserved_space(storage: Storage, operation: Callable[[], Result])
 
 def find_reserved_decision(decision: RunDecision, error: OSError) -> str | None:
     """Return the path of the record that can stand in for a decision whose write failed with error."""
-    is_reserved = any(type(decision) is type(reserved) for reserved in _RESERVED_DECISIONS)
+    return get_reserved_path(decision) if has_reserved_record(decision) and error.errno in NO_SPACE_ERRNOS else None
+
+
+def has_reserved_record(decision: RunDecision) -> bool:
     # Nothing else would tell the user where the previous output is, so such a failure waits for space.
     names_backup = isinstance(decision, Failure) and bool(decision.backup_path)
-    if is_reserved and not names_backup and error.errno in NO_SPACE_ERRNOS:
-        return get_reserved_path(decision)
-    return None
+    return not names_backup and any(type(decision) is type(reserved) for reserved in _RESERVED_DECISIONS)
 
 
 def may_block_writes(storage: Storage, decision: RunDecision) -> bool:
-    """Whether decision has a reserved record, and storage is a MooseFS that may be full, where a write blocks.
-
-    A full one still reports up to 64 MiB for each chunkserver.
-    """
+    """Whether decision has a reserved record, and storage is a MooseFS that may be full, where a write blocks."""
     with suppress(OSError):
-        if is_moosefs_device(storage.get_info(get_reserved_path(decision)).device):
-            usage = shutil.disk_usage(storage.resolve_path(""))
-            return usage.free < max(usage.total * MIN_AVAILABLE_FRACTION, _MIN_AVAILABLE_BYTES)
+        device = storage.get_info(get_reserved_path(decision)).device
+        return is_moosefs_device(device) and is_nearly_full(storage.resolve_path(""))
     return False
 
 

@@ -1,10 +1,14 @@
 """The PUT of a log entry is paused while another writer commits, or replaces the whole table."""
 
+from fnmatch import fnmatch
+
+import duckdb
 import pytest
 from deltalake import DeltaTable
 
 from partita.model.job import UnknownOutcome
 from partita.storage.delta.object_publish import ObjectTablePublisher
+from partita.storage.job_store import JobStore
 from tests.object_store.cases.test_commit import (
     ENTRY_WRITE,
     append_other_rows,
@@ -125,3 +129,35 @@ def test_former_driver_retracts_no_confirmed_commit(query, url, proxy, tmp_path)
     delete_object(f"{url}/_delta_log/{0:020}.json")
     former_publisher.publish()
     assert f"_delta_log/{1:020}.json" in list_objects(url)
+
+
+@pytest.mark.parametrize("event", ["vacuum", "vacuum of all old versions", "log cleanup", "lost manifest"])
+def test_visible_version_is_not_retracted(url, proxy, tmp_path, event):
+    def write_input(offset):
+        rows = f"SELECT range AS key, range + {offset} AS t, repeat(md5(t::VARCHAR), 12) AS text FROM range(400)"
+        duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/input.parquet'")
+
+    query = f"FROM '{tmp_path}/input.parquet' QUALIFY row_number() OVER (PARTITION BY key ORDER BY t) = 1"
+    (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{url}' (FORMAT parquet)")
+    arguments = ("run", tmp_path / "job.sql", "--output-format=delta", "--overwrite")
+    write_input(0)
+    run_command(*arguments, "--slots=1", cwd=tmp_path)
+    write_input(1000)
+    with Cluster(tmp_path) as cluster:
+        driver = cluster.start_driver(crash_point="version_after_link")
+        cluster.start_worker()
+        run_command(*arguments, "--storage", cluster.storage.directory, "--detach", "--job-id=second")
+        driver.wait_for_crash_point()
+        driver.kill()
+        names = list_objects(url)
+        if event == "log cleanup":
+            DeltaTable(url, version=0, storage_options=STORAGE_OPTIONS).create_checkpoint()
+            delete_object(f"{url}/_delta_log/{0:020}.json")
+        elif event == "lost manifest":
+            delete_object(f"{url}/{next(name for name in names if fnmatch(name, '_data/1-*/_manifest.json'))}")
+        else:
+            run_command("vacuum", url, *(["--retention=0"] if "old" in event else []))
+            assert any(name.startswith("_data/1-") for name in set(names) - set(list_objects(url)))
+        cluster.start_driver()
+        assert cluster.wait_for_job(JobStore(cluster.storage, "second")).state == "committed"
+    assert assert_table_equals(url, query) == 400

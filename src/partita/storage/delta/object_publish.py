@@ -25,9 +25,10 @@ from partita.storage import layout
 from partita.storage.commit_tickets import check_ticket
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.delta import log
-from partita.storage.delta.actions import decode_removed_files
+from partita.storage.delta.actions import decode_entry, decode_removed_files
 from partita.storage.delta.checkpoint import list_checkpoint_paths, write_checkpoint_if_due
 from partita.storage.delta.commit_mark import COMMIT_MARK_NAME, has_commit_mark
+from partita.storage.delta.deletion_vectors import get_vector_path
 from partita.storage.delta.entry import arrange_version
 from partita.storage.delta.previous_version import (
     check_removed_files,
@@ -229,14 +230,36 @@ class ObjectTablePublisher(VersionPublisher):
         return None if is_orphaned else has_entry
 
     def _is_entry_orphaned(self) -> bool:
-        """Return whether the entry has arrived after the table was removed, with the uploaded files."""
+        """Return whether the entry lacks its predecessor or its files, as when it arrives after the table's removal.
+
+        Neither log cleanup nor a vacuum may have that result, because readers have seen the version that it retracts.
+        """
         table = self._table
         if self._version and not self._has_previous_entry(table, ""):
+            listing = log.list_log(table, "")
+            if self._version - 1 in listing.versions or self._version - 1 not in listing.checkpoints:
+                return True
+        if not self._lacks_added_file():
+            return False
+        if log.list_versions(table, "")[-1:] == [self._version]:  # Listed last: a vacuum spares only the latest.
             return True
-        manifest = find_output_manifest(table, self._directory)
-        if log.list_versions(table, "")[-1:] != [self._version]:  # Vacuum may have removed files.
-            return manifest is None and self._version == 0
-        return manifest is None or bool(self._find_lost_files(manifest))
+        return self._version == 0 and find_output_manifest(table, self._directory) is None
+
+    def _lacks_added_file(self) -> bool:
+        """Considers the uploads that the entry names. The manifest may list others, which a vacuum removes."""
+        table, sizes = self._table, dict[str, int | None]()
+        try:
+            added_files = decode_entry(table.read_file(self._entry_path), includes_files=True).added_files
+        except ValueError:  # Damage says nothing about the table's removal.
+            return False
+        for file in added_files:
+            sizes[log.resolve_log_path(table.directory, file.log_path)] = file.size_bytes
+            if file.deletion_vector and (path := get_vector_path(table.directory, file.deletion_vector)):
+                sizes[path] = None
+        objects = client.list_children(directory_url := table.resolve_path(self._directory))[0]
+        actual_sizes = {f"{directory_url}/{name}": info.version.size_bytes for name, info in objects.items()}
+        own_urls = (url for url in sizes if url.startswith(f"{directory_url}/"))
+        return any(url not in actual_sizes or sizes[url] not in (None, actual_sizes[url]) for url in own_urls)
 
     def _write_metadata(self) -> None:
         """The outcome waits for the mark, without which a later job would not detect the loss of the entry."""
