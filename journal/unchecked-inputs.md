@@ -53,7 +53,7 @@ so a local run over MooseFS inputs stalled until `--stall-timeout`. Partita must
 | `statvfs` reports capacity | It detects killed chunkservers and a killed master. With paused chunkservers it passed, and an intact file would have escaped the check. |
 | An uncached read of the call's first included file | Chosen. It fails with paused chunkservers too, although that file was just read. |
 
-The job still waits if that file is empty or on a third file system, or if the filter excludes every file.
+An included file that is known to have bytes is preferred. The job still waits if that file is on a third file system, or if the filter excludes every file.
 
 ## A copy of a field that was detected as JSON
 

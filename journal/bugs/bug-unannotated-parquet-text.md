@@ -7,12 +7,12 @@
 **Cause.** DuckDB casts `BLOB` to `VARCHAR` by escaping. The check only tested that the reverse cast restores the bytes, and did
 not run for tables.
 
-**Fix.** A file fails if the cast changes its bytes, also in a table. The message names `binary_as_string`.
+**Fix.** A file fails if the cast changes its bytes, and the message names `binary_as_string`. In a table, tasks present the decoders a footer
+with the annotation on each field that the log declares as text (`execution/parquet/text_annotations.py`).
 
-**Attempts.** That option applies to binary columns too, so it is passed only for a table that has none. With one, such a table
-still fails, although deltalake reads it.
+**Attempts.** Tables first got that option, but it applies to binary columns too. So a table with one failed, although deltalake reads it.
 
-**Cost.** One more bind for each distinct file schema of a Delta input, in each snapshot task.
+**Cost.** One walk over the schema's text columns for each opened file of a Delta input. Not timed.
 
 **Test.** `test_parquet_text_without_annotation` and `test_table_text_without_annotation` in
 `tests/sources/test_changed_values.py`

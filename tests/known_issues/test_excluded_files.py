@@ -1,12 +1,10 @@
-"""Planning lists all files and samples their footers before it knows which files a filter excludes."""
+"""Planning lists all files before it knows which files a filter excludes."""
 
 import os
 
-import pyarrow.parquet as pq
 import pytest
 
 from partita.model.errors import PlanningError
-from tests.moosefs.test_excluded_lost_chunk import run_with_lost_chunk
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.text_input import run_query
 
@@ -26,12 +24,3 @@ def test_dangling_link_in_an_excluded_partition_is_ignored(tmp_path, monkeypatch
         with expect_known_issue():
             pytest.fail(str(error))
     assert rows == [(7,)]
-
-
-@mark_known_issue("the estimate of a source takes a read error for an outage")
-def test_lost_footer_in_the_last_partition_is_ignored(tmp_path):
-    result = run_with_lost_chunk(tmp_path, lost_key=49)
-    if result.returncode == 5 and "error: cannot read" in result.stderr:
-        with expect_known_issue():
-            pytest.fail(result.stderr)
-    assert pq.read_table(tmp_path / "output")["x"].to_pylist() == [10]

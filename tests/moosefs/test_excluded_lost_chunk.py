@@ -38,8 +38,9 @@ def run_with_lost_chunk(directory: Path, lost_key: int) -> subprocess.CompletedP
         return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
-def test_lost_chunk_of_an_excluded_file_does_not_stall_a_local_run(tmp_path):
-    result = run_with_lost_chunk(tmp_path, lost_key=11)
+@pytest.mark.parametrize("lost_key", [11, 49])
+def test_lost_chunk_of_an_excluded_file_does_not_stall_a_local_run(tmp_path, lost_key):
+    result = run_with_lost_chunk(tmp_path, lost_key)
     assert result.returncode == 0, result.stderr
     assert pq.read_table(tmp_path / "output")["x"].to_pylist() == [10]
 

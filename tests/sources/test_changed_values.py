@@ -3,6 +3,7 @@
 import datetime
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -202,7 +203,27 @@ def test_table_text_without_annotation():
 
 def test_table_text_without_annotation_beside_a_binary_column():
     write_unannotated_table("Größe", content=[b"\xff"])
-    check_bad_file("FROM delta_scan('pages')", "UTF8 annotation")
+    assert run_query("FROM delta_scan('pages')") == [("Größe", b"\xff")]
+
+
+@pytest.mark.parametrize("row_count", [1, 30_000])
+@pytest.mark.parametrize("clause", ["", "QUALIFY row_number() OVER (PARTITION BY id % 97 ORDER BY id) = 1"])
+def test_nested_table_text_without_annotation(row_count, clause):
+    def build_table(text, text_type):
+        rows = pa.struct({"title": text_type, "content": pa.binary()})
+        types = {"id": pa.int64(), "text": text_type, "rows": pa.list_(rows), "tags": pa.map_(text_type, pa.binary())}
+        values = {"rows": [{"title": text, "content": b"\\x41\xff"}], "tags": [(text, b"\xff")]}
+        return pa.Table.from_pylist(
+            [{"id": i, "text": f"{text * 40}{i}"} | values for i in range(row_count)], pa.schema(types)
+        )
+
+    write_deltalake("pages", expected_table := build_table("Größe", pa.string()))
+    (data_path,), (log_path,) = Path("pages").glob("*.parquet"), Path("pages/_delta_log").glob("*.json")
+    old_size = data_path.stat().st_size
+    pq.write_table(build_table("Größe", pa.binary()), data_path)
+    log_path.write_text(log_path.read_text().replace(f'"size":{old_size}', f'"size":{data_path.stat().st_size}'))
+    expected_rows = duckdb.from_arrow(expected_table).query("pages", f"FROM pages {clause} ORDER BY id").fetchall()
+    assert run_query(f"FROM delta_scan('pages') {clause} ORDER BY id") == expected_rows
 
 
 @pytest.mark.parametrize("later_names", [("KEY", "key"), ("KEY",)])

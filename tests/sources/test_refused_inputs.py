@@ -49,7 +49,7 @@ def test_corrupt_manifest_refuses_the_job(tmp_path):
 
 
 def test_read_error_of_a_table_file_is_a_storage_fault(monkeypatch):
-    def fail_to_read(*arguments):
+    def fail_to_read(*arguments, **_options):
         raise duckdb.IOException(f'IO Error: Could not read from file "a.parquet": {os.strerror(errno.EIO)}')
 
     monkeypatch.setattr(delta_scan, "estimate_source", fail_to_read)

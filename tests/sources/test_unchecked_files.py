@@ -8,8 +8,10 @@ import duckdb
 import pytest
 
 from partita.client.request import JobRequest
+from partita.duckdb_adapter.script import parse_script
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
+from partita.planner.planner import plan_job
 from tests.sources.test_file_catalog import CLOCK_TICK_SECONDS
 from tests.sources.test_omitted_files import cluster, read_rows, write_output
 from tests.support.delta import read_with_deltalake
@@ -56,3 +58,12 @@ def test_filter_on_an_unchecked_key_selects_the_rows_of_duckdb(cluster, reader, 
     all_rows = duckdb.sql(f"SELECT id, lang FROM {reader}").fetchall()
     expected = [row for row in all_rows if row[1] == "en"]
     assert read_rows(cluster, f"SELECT id, lang FROM {reader} WHERE lang = 'en'") == expected == [(1, "en")]
+
+
+def test_file_that_tells_lost_blocks_from_an_outage_is_not_empty(tmp_path):
+    for name, text in {"k=1/a": "", "k=1/b": '{"id": 1}\n', "k=2/a": '{"id": 2}\n'}.items():
+        (path := tmp_path / f"{name}.jsonl").parent.mkdir(exist_ok=True)
+        path.write_text(text)
+    script = parse_script(f"COPY (FROM '{tmp_path}/*/*.jsonl' WHERE k = 1) TO '{tmp_path}/output' (FORMAT parquet)")
+    sources = plan_job(script, JobSettings()).plan.sources
+    assert [source.included_path for source in sources if source.is_key_check] == [f"{tmp_path}/k=1/b.jsonl"]

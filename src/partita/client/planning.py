@@ -160,6 +160,7 @@ def _plan_sources(
     # A variable reads its files before the watermark, and the plan of shards must not depend on a sample of sizes.
     needs_versions = has_file_variable(script) or request.settings.shard_count
     resolved_inputs = ResolvedInputs(script.output_path, storage.resolve_path(SCRATCH_DIRECTORY), not needs_versions)
+    resolved_inputs.skips_lost_files = not request.settings.shard_count
 
     def resolve_and_record(
         connection: duckdb.DuckDBPyConnection, function_name: str, paths: Sequence[str], options: Mapping[str, str]

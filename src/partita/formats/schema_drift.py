@@ -24,7 +24,7 @@ _EXACT_CASTS = frozenset(
     {("float", "double"), ("integer", "double"), *combinations(("tinyint", "smallint", "integer", "bigint"), 2)}
 )
 _CASE_VARIANT_REMEDY = "Two names differ only in case, so DuckDB matches them by order. Give all files the same order."
-BINARY_REMEDY = (
+_BINARY_REMEDY = (
     "The file stores the text without the UTF8 annotation. Read it by read_parquet with binary_as_string = true."
 )
 _UNNAMED_FIELD_REMEDY = "SQL has no type for a field with an empty name, so select the other fields by name."
@@ -109,7 +109,7 @@ class DriftChecker(FileChecker):
         match own.id, planned.id:
             case "blob", "varchar":  # The cast escapes all but printable ASCII.
                 lost_value_sql = f"CASE WHEN encode({sql}::VARCHAR) != {sql} THEN {sql}::VARCHAR END"
-                yield Difference(path, planned, lost_value_sql, BINARY_REMEDY)
+                yield Difference(path, planned, lost_value_sql, _BINARY_REMEDY)
             case "struct", "struct":
                 yield from self._compare_fields(sql, path, own_children, planned_children)
             case "struct", "map":

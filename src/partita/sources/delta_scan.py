@@ -62,13 +62,16 @@ def resolve_delta_scan(
     partition_names = tuple(snapshot.metadata["partitionColumns"]) if listing else ()
     sizes = {file.path: entry.size_bytes for file, entry in zip(listing, snapshot.files, strict=True)}
     try:
-        estimate = estimate_source(connection, "parquet", sizes, sum(sizes.values()), columns)
+        skips_lost_files = bool(partition_names) and resolved_inputs.skips_lost_files
+        estimate = estimate_source(
+            connection, "parquet", sizes, sum(sizes.values()), columns, skips_lost_files=skips_lost_files
+        )
     except duckdb.Error as error:
         raise translate_duckdb_error(paths[0], error) from error
     source = Source(
         format="parquet",
         description=f"{paths[0]} at version {snapshot.version}",
-        options=build_reader_options(columns, partition_names) | _get_text_options(columns),
+        options=build_reader_options(columns, partition_names),
         columns=columns,
         file_count=len(listing),
         estimated_bytes=estimate.size_bytes,
@@ -86,11 +89,6 @@ def resolve_delta_scan(
         max_directory_entry_count=len(listing),
     )
     return source, listing
-
-
-def _get_text_options(columns: Sequence[Column]) -> dict[str, str]:
-    """The log, and not a file's annotation, says that a column is text. The option would also affect binary columns."""
-    return {} if any(re.search("BLOB|VARIANT", column.type) for column in columns) else {"binary_as_string": "true"}
 
 
 def _normalize_partition_values(snapshot: TableSnapshot) -> Sequence[TableFile]:

@@ -113,14 +113,20 @@ def estimate_source(
     size_bytes: int,
     columns: Sequence[Column],
     options: Mapping[str, str] | None = None,
+    *,
+    skips_lost_files: bool = False,
 ) -> SourceEstimate:
-    """sizes has some or all of the files by path, in listing order. size_bytes is the total of all files."""
+    """sizes has some or all of the files by path, in listing order. size_bytes is the total of all files.
+
+    With skips_lost_files, a storage fault is raised only if no sampled footer is readable.
+    """
     widths = {column.name: _get_default_width(column) for column in columns}
     if not sizes:
         return SourceEstimate(0, 0, widths, {}, {}, ())
     # The largest file shows typical rows even if the others are empty. The first and last show a sorted key's range.
     candidates = dict.fromkeys([max(sizes, key=sizes.__getitem__), *_sample_evenly(list(sizes), _FOOTER_SAMPLE_SIZE)])
-    footer_paths, leaves = _read_footers(connection, tuple(candidates) if file_format == "parquet" else ())
+    sampled_paths = tuple(candidates) if file_format == "parquet" else ()
+    footer_paths, leaves = _read_footers(connection, sampled_paths, skips_lost_files)
     if not footer_paths:
         ratio = _TEXT_COMPRESSION_RATIO if next(iter(sizes)).lower().endswith(_COMPRESSED_EXTENSIONS) else 1
         if file_format in ("csv", "json") and options and size_bytes * ratio >= thresholds.MIN_SAMPLED_INPUT_BYTES:
@@ -166,7 +172,7 @@ def _measure_value_lengths(connection: duckdb.DuckDBPyConnection, reader_call: s
 
 
 def _read_footers(
-    connection: duckdb.DuckDBPyConnection, paths: tuple[str, ...]
+    connection: duckdb.DuckDBPyConnection, paths: tuple[str, ...], skips_lost_files: bool = False
 ) -> tuple[tuple[str, ...], list[_LeafStatistics]]:
     """Returns the paths whose statistics DuckDB can decode, and their totals.
 
@@ -179,11 +185,24 @@ def _read_footers(
         with use_threads(connection, len(paths)):  # A footer takes DuckDB about 11 serial round trips.
             rows = connection.execute(_LEAF_STATISTICS_SQL.format(chunks=" UNION ALL ".join(chunks))).fetchall()
     except duckdb.Error as error:
-        if is_storage_fault(error):
+        if is_storage_fault(error) and not skips_lost_files:
             raise
-        usable_paths = tuple(path for path in paths if len(paths) > 1 and _read_footers(connection, (path,))[0])
+        usable_paths = tuple(
+            path for path in paths if len(paths) > 1 and _has_usable_footer(connection, path, skips_lost_files)
+        )
+        if is_storage_fault(error) and usable_paths in ((), paths):
+            raise
         return _read_footers(connection, usable_paths if usable_paths != paths else ())
     return paths, [_LeafStatistics(*row) for row in rows]
+
+
+def _has_usable_footer(connection: duckdb.DuckDBPyConnection, path: str, skips_lost_files: bool) -> bool:
+    try:
+        return bool(_read_footers(connection, (path,))[0])
+    except duckdb.Error:
+        if not skips_lost_files:
+            raise
+        return False
 
 
 def _sum_leaf_widths(

@@ -66,7 +66,13 @@ def resolve_source(
         absolute_paths = [file.path for file in listing.files]
         sizes = {file.path: file.planned_version.size_bytes for file in listing.files if file.planned_version}
         estimate = estimate_source(
-            connection, file_format, sizes, estimate_listing_bytes(listing.files), schema.columns, schema.options
+            connection,
+            file_format,
+            sizes,
+            estimate_listing_bytes(listing.files),
+            schema.columns,
+            schema.options,
+            skips_lost_files=bool(schema.generated_column_names) and resolved_inputs.skips_lost_files,
         )
     except duckdb.Error as error:
         raise translate_duckdb_error(", ".join(paths[:3]), error) from error

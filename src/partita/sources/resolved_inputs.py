@@ -83,6 +83,8 @@ class ResolvedInputs:
         self._may_defer = may_defer
         self._output_path = output_path
         self._clock_directory = clock_directory
+        self.skips_lost_files = True
+        """Whether the estimate of a partitioned input may omit an unreadable file, which a filter may exclude."""
         self.watermark_ns = 0
         """For Plan.watermark_ns, once synchronize has returned."""
         self.table_versions: dict[str, int] = {}

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -34,9 +35,16 @@ def add_key_checks(
             estimated_row_count=0,
             is_fully_pruned=True,
             is_key_check=True,
-            included_path=next((file.path for file in listing if file.path not in excluding_keys), ""),
+            included_path=_choose_included_path(listing, excluding_keys),
         )
         plan = replace(job.plan, sources=(*job.plan.sources, check_source))
         # A file that is still being written must not fail the job, so the listing demands no version.
         job = replace(job, plan=plan, listings=(*job.listings, tuple(InputFile(file.path) for file in files)))
     return job
+
+
+def _choose_included_path(listing: Sequence[InputFile], excluding_keys: Mapping[str, frozenset[str]]) -> str:
+    """Prefers a file that is known to have bytes, because reading an empty one involves no storage server."""
+    files = [file for file in listing if file.path not in excluding_keys]
+    filled_files = (file for file in files if file.planned_version and file.planned_version.size_bytes)
+    return next((file.path for file in chain(filled_files, files)), "")

@@ -226,7 +226,7 @@ class Decoder:
             part = request._replace(row_groups=list(items))
             reader = pq.ParquetReader()
             reader.open(
-                pa.PythonFile(VirtualFile(file.read_range, file.split.file.size_bytes), "r"),
+                pa.PythonFile(VirtualFile(file.read_range, file.size_bytes), "r"),
                 metadata=self._parse_metadata(file, names),
                 buffer_size=64 << 10,
                 pre_buffer=False,  # It would read whole chunks, and on other threads.

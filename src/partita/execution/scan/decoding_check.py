@@ -101,9 +101,7 @@ def _register_splits(row_groups: list[RowGroup], joins_row_groups: bool, pipelin
     splits = []
     for file, items in itertools.groupby(row_groups, lambda item: item.file):
         snapshot = file.split.file
-        path = pipeline.session.file_system.add_file(
-            get_hive_path(snapshot), file.read_stored_range, snapshot.size_bytes
-        )
+        path = pipeline.session.file_system.add_file(get_hive_path(snapshot), file.read_stored_range, file.size_bytes)
         split = replace(file.split, file=replace(snapshot, path=path))
         indexes = [item.index for item in items]
         bounds = [(indexes[0], indexes[-1])] if joins_row_groups else zip(indexes, indexes, strict=True)

@@ -65,10 +65,19 @@ class ParquetFile(ABC):
             ]
         self._chunks = sorted((c for chunks in self._row_groups.values() for c in chunks), key=attrgetter("start"))
 
+    @property
+    def size_bytes(self) -> int:
+        """As the decoders see it."""
+        return self._footer_offset + len(self.footer.content)
+
+    def replace_footer(self, footer: ParquetFooter) -> None:
+        """footer differs only in its annotations. Call it before any read."""
+        self.footer, self.schema = footer, footer.parse_schema()
+
     def register_split(self, file_system: VirtualFileSystem) -> FileSplit:
         """Returns the split with a path that DuckDB can read."""
         read_range = functools.partial(self.read_range, is_for_duckdb=True)
-        path = file_system.add_file(get_hive_path(self.split.file), read_range, self.split.file.size_bytes)
+        path = file_system.add_file(get_hive_path(self.split.file), read_range, self.size_bytes)
         return replace(self.split, file=replace(self.split.file, path=path))
 
     def estimate_decoded_bytes(self, row_group_index: int, column_names: Container[str] | None = None) -> float:
@@ -124,7 +133,7 @@ class ParquetFile(ABC):
         if start >= self._footer_offset:
             return pa.py_buffer(self.footer.content)[start - self._footer_offset : end - self._footer_offset]
         self._context.last_read_path = self.split.file.path
-        content = self._read_unverified_range(start, end)
+        content = self._read_with_footer(self._read_unverified_range, start, end)
 
         def read_part(first: int, stop: int) -> pa.Buffer:
             is_inside = start <= first <= stop <= end
@@ -201,6 +210,13 @@ class ParquetFile(ABC):
 
     @abstractmethod
     def _read_unverified_range(self, start: int, end: int) -> pa.Buffer: ...
+
+    def _read_with_footer(self, read_stored: RangeReader, start: int, end: int) -> pa.Buffer:
+        """Applies replace_footer to the result of read_stored."""
+        if end <= (offset := self._footer_offset) or self.size_bytes == self.split.file.size_bytes:
+            return read_stored(start, end)
+        footer_part = pa.py_buffer(self.footer.content[max(start - offset, 0) : end - offset])
+        return join_buffers([read_stored(start, offset), footer_part]) if start < offset else footer_part
 
     def _read_unscheduled_range(self, start: int, end: int) -> pa.Buffer:
         """For a small read that should start no read-ahead."""

@@ -99,6 +99,9 @@ class ParquetInput(ParquetFile):
 
     def read_stored_range(self, start: int, end: int) -> pa.Buffer:
         """Bypasses the read-ahead and the read cache. An object has its own windows, for DuckDB's many small reads."""
+        return self._read_with_footer(self._read_uncached_range, start, end)
+
+    def _read_uncached_range(self, start: int, end: int) -> pa.Buffer:
         if self.is_object:
             path, version = self.split.file.path, self.split.file.version
             with translate_input_errors(path, self._context):

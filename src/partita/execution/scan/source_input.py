@@ -18,6 +18,7 @@ from partita.execution.arrow.string_views import apply_view_types, copy_views, g
 from partita.execution.exchange.reader import ExchangeReader
 from partita.execution.exchange.sorting import merge_files
 from partita.execution.ledger import ScanCheck, check_equal, checksum_batches
+from partita.execution.parquet.text_annotations import annotate_text
 from partita.execution.pipeline import Pipeline
 from partita.execution.scan.decoder import Decoder
 from partita.execution.scan.decoding_check import check_decoded_rows
@@ -380,6 +381,11 @@ class SourceRelation:
 
         files = run_parallel(open_file, range(len(splits)), lambda index: splits[index].file.path)
         stack.enter_context(closing(self._read_ahead))
+        if self._source.table_path:
+            connection = self._session.get_cursor("scan").connection
+            types = {c.name: connection.sqltype(c.type) for c in self._stored_columns if "VARCHAR" in c.type}
+            for file in files:
+                file.replace_footer(annotate_text(file.footer, types))
         virtual_splits = []
         for file, split in zip(files, splits, strict=True):
             check_equal("the opened input file is", file.split.file.path, split.file.path)

@@ -10,7 +10,7 @@ from partita.duckdb_adapter.reader_sql import format_path_list
 from partita.files.streams import open_stream
 from partita.formats.parquet.calendar import FIRST_COMMON_VALUES, list_early_dates, list_legacy_types
 from partita.formats.parquet.durations import list_duration_fields, select_used_durations
-from partita.formats.schema_drift import BINARY_REMEDY, Difference, DriftChecker
+from partita.formats.schema_drift import Difference, DriftChecker
 from partita.ir.quoting import quote_identifier
 from partita.model.identifiers import fold_case
 
@@ -68,9 +68,7 @@ class ParquetChecker(DriftChecker):
         return True
 
     def _list_differences(self, fields: Mapping[str, DuckDBPyType]) -> list[Difference]:
-        # A table's log decides its columns and their types, but DuckDB reads unannotated text as BLOB there too.
-        differences = super()._list_differences(fields)
-        return [item for item in differences if not self._source.table_path or item.remedy == BINARY_REMEDY]
+        return [] if self._source.table_path else super()._list_differences(fields)  # A table's log decides its types.
 
 
 def _read_stored_schema(path: str) -> bytes | None:
