@@ -9,7 +9,11 @@
 **Partial fix.** A run that finds its own lock held watches the driver's activity file for 6 s, and is refused if it changes.
 The retry after a crash takes those 6 s longer.
 
-**Why the rest is open.** A paused run holds the lock and writes nothing, exactly as a crashed machine does. A boot id differs
-in both cases, and cloned machines share a machine id. A refusal would also refuse the retry after every crash, for a day.
+**Second fix.** A run that acquires the lock leaves an empty file that is named after its kernel's boot id. If that is another id and the
+file is newer than this machine's boot, the holder cannot be this machine before a crash, and the run is refused. The retry on another
+machine after a crash then needs the lock file removed, as it does with distinct host names.
 
-**Tests.** `tests/cli/test_local_storage_owner.py`; `tests/known_issues/test_equal_host_names.py` for the paused run.
+**Why the rest is open.** On a machine that started later, or with the same kernel and another mount, a paused run holds the lock and
+writes nothing, exactly as a crashed machine or mount does. A refusal would also refuse the retry after every crash, for a day.
+
+**Test.** `tests/known_issues/test_equal_host_names.py`.

@@ -12,6 +12,7 @@ the fork server closes its end right after it has reaped the process.
 A restart of the fork server that failed with EMFILE left a closed socket, on which the next request raised EBADF. That request now
 repeats the restart. Clearing the read cache ignores EMFILE too, because every request and attempt states the cache's generation.
 
-**Limits.** By the code, a worker exits if `/proc` cannot be opened for several new executors in a row.
+A new executor whose `/proc` entry cannot be opened counted as one that had not started, and several in a row ended the worker.
+Its handle now waits for a free descriptor.
 
 **Cost.** Not measured. **Test.** `tests/worker/test_descriptor_limit.py`, also with a real worker's `RLIMIT_NOFILE`.

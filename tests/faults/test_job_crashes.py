@@ -26,6 +26,12 @@ def call(self, function={method}):
 
 {method} = call
 """
+PLANT_DISPATCH_CRASH = """
+import signal
+from partita.scheduler.dispatch.dispatch import Dispatcher
+
+Dispatcher._start_attempt = lambda *_: signal.raise_signal(signal.SIGKILL)
+"""
 CRASHES = {"exception": "raise RuntimeError('planted')", "signal": "signal.raise_signal(signal.SIGKILL)"}
 
 
@@ -104,3 +110,27 @@ def test_task_record_resets_the_crash_count(cluster: Cluster, job: FaultJob) -> 
     assert job_crashes.count_crashes(store).crash_count == 0
     assert [count_exception().has_failed_job for _ in range(3)] == [False, False, True]
     assert "RuntimeError: planted" in store.read_history().failure_message
+
+
+def test_job_whose_dispatch_kills_each_driver_fails(cluster: Cluster, job: FaultJob, tmp_path: Path) -> None:
+    """The worker joins after the recovery. Earlier crashes are recorded directly, to spare 18 restarts."""
+    (tmp_path / "sitecustomize.py").write_text(PLANT_DISPATCH_CRASH)
+    first_driver = cluster.start_driver()
+    first_driver.wait_for_log("became the active driver")
+    first_driver.kill()
+    store = cluster.submit_script(job.script, SETTINGS)
+    marker_path = Path(cluster.storage.resolve_path(store.job_directory), "crash-dispatch")
+    for _ in range(18):
+        marker_path.touch()
+        assert job_crashes.count_crashes(store) == (0, False)
+    path = os.pathsep.join(filter(None, (str(tmp_path), os.environ.get("PYTHONPATH"))))
+    for _ in range(2):
+        with mock.patch.dict(os.environ, PYTHONPATH=path):
+            driver = cluster.start_driver()
+        wait_until(lambda: cluster.get_job_status(store) and marker_path.exists(), "the recovery ends", timeout=30)
+        wait_until(lambda: not marker_path.with_name("crash-recovery").exists(), "its marker is removed")
+        worker = cluster.start_worker(1)
+        assert driver.process.wait(60) == -9
+        worker.kill()
+    cluster.start_driver()
+    assert "20 times without progress" in cluster.wait_for_job(store).failure_message

@@ -1,5 +1,7 @@
 """The driver has few threads for file checks, so on a saturated file service a check waits long before it starts."""
 
+import pytest
+
 from partita.scheduler.commands import CheckFile, ProbeStorage
 from tests.scheduler import plans
 from tests.scheduler.fake_cluster import FakeCluster
@@ -57,3 +59,19 @@ def test_check_gets_more_time_while_writes_are_slow(cluster):
     assert cluster.get_status().recomputed_task_count == 0
     finish_slow_probes(3)
     assert cluster.get_status().recomputed_task_count > 0
+
+
+@pytest.mark.parametrize(("probe_seconds", "expects_samples"), [(0, True), (2, False)])
+def test_other_files_are_sampled_only_beside_a_check_that_outlasts_the_probes(cluster, probe_seconds, expects_samples):
+    cluster.submit_job(plans.build_shuffle_plan(), file_count=16)
+    start = cluster.run_to_set("stage1")
+    path = start.assignment.task.exchange_files["rows"][0].path
+    cluster.held_command_types = (CheckFile, ProbeStorage)
+    cluster.blocked_reads[start.worker_id] = (start, path, cluster.now - 10)
+    while not any(isinstance(command, ProbeStorage) for command in cluster.held_commands):
+        cluster.advance_time(0.5)
+    cluster.now += probe_seconds
+    (probe,) = (command for command in cluster.held_commands if isinstance(command, ProbeStorage))
+    cluster.send_event(cluster.run_command(probe))
+    paths = {command.path for command in cluster.held_commands if isinstance(command, CheckFile)}
+    assert path in paths and (len(paths) > 1) == expects_samples

@@ -5,7 +5,7 @@ import errno
 import gc
 import resource
 import signal
-from contextlib import closing
+from contextlib import aclosing, closing
 from unittest.mock import Mock
 
 import psutil
@@ -13,7 +13,7 @@ import pytest
 
 from partita.worker.executor_handle import ExecutorHandle
 from partita.worker.launcher import ExecutorLauncher
-from partita.worker.pipe import ExecutorExited
+from partita.worker.pipe import ExecutorExited, ExecutorStarted
 from partita.worker.pool import ExecutorPool
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
@@ -112,3 +112,16 @@ def test_executor_exit_is_reported_without_a_free_descriptor(monkeypatch):
     pool.start_attempt("storage", "worker", Mock(attempt=Mock(resources=(), slot_count=1), function_memory_bytes=0))
     asyncio.run(pool._receive_reports(executor))
     assert [report.failure.kind for report in reports] == ["crash"]
+
+
+def test_new_executor_starts_once_a_descriptor_is_free_to_read_its_process(tmp_path, monkeypatch):
+    async def receive_first_report():
+        async with aclosing(executor.receive_reports()) as reports:
+            return await anext(reports, None)
+
+    with closing(ExecutorLauncher(str(tmp_path), 0, "info")) as launcher:
+        executor, error = ExecutorHandle(launcher), OSError(errno.EMFILE, "Too many open files")
+        monkeypatch.setattr("partita.worker.executor_handle.psutil.Process", Mock(side_effect=[error, error, Mock()]))
+        report = asyncio.run(receive_first_report())
+        executor.kill()
+    assert isinstance(report, ExecutorStarted) and executor.has_started

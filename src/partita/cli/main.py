@@ -48,7 +48,11 @@ def main() -> NoReturn:
     reopen_closed_streams()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # PYTHONIOENCODING overrides the UTF-8 mode.
-    if sys.argv[1:2] not in (["driver"], ["worker"]):
+    if sys.argv[1:2] in (["driver"], ["worker"]):
+        from partita.control.arguments import exit_on_stop_signals
+
+        exit_on_stop_signals()
+    else:
         install_interrupt_handlers()
     try:
         exit_code = run_command_line(sys.argv[1:])

@@ -10,7 +10,7 @@ import time
 import zlib
 from contextlib import ExitStack, suppress
 from functools import partial
-from pathlib import PurePath
+from pathlib import Path, PurePath
 
 import xxhash
 
@@ -32,6 +32,9 @@ from partita.storage.reserve import NO_SPACE_ERRNOS
 from partita.storage.submission import get_user_name, is_generated_job_id, list_job_ids, list_open_job_ids
 
 _HOST_LOCK_PREFIX = "lock-"
+_BOOT_MARKER_PREFIX = "boot-"
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+_MAX_CLOCK_SKEW_SECONDS = 60.0
 _SHARED_WRITE_BITS = stat.S_IWGRP | stat.S_IWOTH
 _ACTIVITY_TIMEOUT_SECONDS = 6.0
 """Three of the periods in which a driver rewrites its activity file."""
@@ -76,7 +79,7 @@ class LocalStorage:
             self._host_lock_name = _HOST_LOCK_PREFIX + socket.gethostname()
             opener = partial(_open_lock_file, descriptor)
             self._host_lock = locks.enter_context(open(self._host_lock_name, "ab", opener=opener))
-            self._exclude_other_hosts(directory, output_path)
+            self._exclude_other_hosts(directory, output_path, is_trusted=not reason)
             if reason:
                 os.rename(directory, new_path := f"{directory}-untrusted-{PosixStorage(directory).generate_token()}")
                 _logger.warning("%s: %s, so no saved work is used. Remove %s", output_path, reason, new_path)
@@ -156,13 +159,21 @@ class LocalStorage:
         with suppress(OSError):
             self._locks.close()
 
-    def _exclude_other_hosts(self, directory: str, output_path: str) -> None:
+    def _exclude_other_hosts(self, directory: str, output_path: str, *, is_trusted: bool) -> None:
         """FUSE and NFS lock a directory on one machine only.
 
         Each host has its own lock file, because MooseFS keeps the locks of a crashed machine for a day.
         """
         with suppress(OSError):  # Locks that span machines are not among the requirements on the file system.
-            if not _acquire_lock(self._host_lock.fileno()) and self._is_lock_holder_active(directory):
+            if _acquire_lock(self._host_lock.fileno()):
+                if is_trusted:
+                    _replace_boot_marker(directory)
+            elif _has_marker_of_other_machine(directory):
+                raise PlanningError(
+                    f"another local run is writing {output_path} on a machine with the same host name. "
+                    f"Wait for it, or remove {directory}/{self._host_lock_name} if that machine has crashed."
+                )
+            elif self._is_lock_holder_active(directory):
                 raise PlanningError(
                     f"another local run is writing {output_path} on a machine with the same host name. "
                     "Wait for it, or choose another output path."
@@ -223,6 +234,30 @@ def _is_needed_by_retry(job_id: str, history: JobHistory, current_job_id: str | 
     if history.job_state == "unknown":  # No output records the job id, so its retry would run as a new job.
         return job_id == current_job_id or not is_generated_job_id(job_id)
     return not history.is_final
+
+
+def _get_boot_marker_prefix() -> str:
+    return f"{_BOOT_MARKER_PREFIX}{zlib.crc32(os.fsencode(socket.gethostname())):08x}-"
+
+
+def _list_boot_markers(directory: str) -> list[Path]:
+    return list(Path(directory).glob(f"{_get_boot_marker_prefix()}*"))
+
+
+def _replace_boot_marker(directory: str) -> None:
+    """Records which kernel has acquired this host's lock, and when. The file is empty, so it needs no data server."""
+    for path in _list_boot_markers(directory):
+        path.unlink()
+    Path(directory, _get_boot_marker_prefix() + _BOOT_ID_PATH.read_text().strip()).touch(exist_ok=False)
+
+
+def _has_marker_of_other_machine(directory: str) -> bool:
+    """A kernel that has acquired this host's lock since this machine started cannot be this machine before a crash."""
+    with suppress(OSError):
+        boot_id, booted_at = _BOOT_ID_PATH.read_text().strip(), time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+        paths = (path for path in _list_boot_markers(directory) if not path.name.endswith(boot_id))
+        return any(path.lstat().st_mtime > booted_at + _MAX_CLOCK_SKEW_SECONDS for path in paths)
+    return False
 
 
 def _acquire_lock(descriptor: int) -> bool:

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import signal
 import sys
 from collections.abc import Callable
 from typing import NoReturn
@@ -51,12 +52,19 @@ def parse_positive_integer(text: str) -> int:
     return int(text)
 
 
+def exit_on_stop_signals() -> None:
+    """For the start of a node, until its event loop handles the signals. Its children exit when their sockets close."""
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: os._exit(0))
+
+
 def run_module(
     name: str,
     add_arguments: Callable[[argparse.ArgumentParser], None],
     run_command: Callable[[argparse.Namespace], int],
 ) -> NoReturn:
     """The entry point of `python -m NAME`, which starts faster than the full command."""
+    exit_on_stop_signals()
     parser = argparse.ArgumentParser(prog=f"python -m {name}")
     add_arguments(parser)
     try:

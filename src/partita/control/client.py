@@ -153,11 +153,14 @@ class DriverClient:
     def _send_request(self, request: ClientRequest, reply_type: Any, wait_seconds: float = 0.0) -> Any:
         if time.monotonic() - self._connected_at > _MAX_CONNECTION_SECONDS:
             self.close()
+        is_reused = self._connection is not None
         connection, self._connection = self._connection or self._connect(), None
         try:
             reply = connection.send_request(request, reply_type, wait_seconds)
         except BaseException as error:  # After KeyboardInterrupt, too, the next reply would be the wrong one.
             connection.close()
+            if is_reused and isinstance(error, ConnectionError):  # A driver with too many clients keeps none open.
+                return self._send_request(request, reply_type, wait_seconds)
             if isinstance(error, OSError):
                 raise DriverUnavailableError(f"lost the connection to the driver: {error}") from error
             raise

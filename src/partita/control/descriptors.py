@@ -15,8 +15,13 @@ def raise_descriptor_limit() -> None:
 
 
 def get_unauthenticated_connection_limit() -> int:
-    """For each listening port. The driver's workers and files get the other three quarters of its descriptors."""
+    """For each listening port. With the clients' limit, the driver's workers and files keep half of its descriptors."""
     return min(_MAX_UNAUTHENTICATED_CONNECTION_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 8)
+
+
+def get_client_connection_limit() -> int:
+    """The driver answers a further client at once, and closes its connection."""
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
 
 
 def get_accept_batch_size() -> int:

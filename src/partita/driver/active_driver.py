@@ -36,7 +36,14 @@ from partita.driver.activity import ActivityPublisher
 from partita.driver.call_queue import CallQueue
 from partita.driver.computations import ComputationQueue
 from partita.driver.effects import run_storage_command
-from partita.driver.job_crashes import count_crashes, find_job_id, mark_recovery, record_exception
+from partita.driver.job_crashes import (
+    DISPATCH_NAME,
+    RECOVERY_NAME,
+    count_crashes,
+    find_job_id,
+    record_exception,
+    set_marker,
+)
 from partita.driver.removal_orders import build_removal_orders
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.subprocesses import SubprocessPool
@@ -94,6 +101,7 @@ _CRASH_SECONDS = 5.0
 _TAKEOVER_SECONDS = 60.0
 """A job that a new driver finds within this time may have crashed its predecessor."""
 _RECOVERY_POLL_SECONDS = 0.05
+_DISPATCH_POLL_SECONDS = 2.0
 _MAX_RECOVERY_WAIT_SECONDS = 60.0
 _MIN_ISOLATED_CRASH_COUNT = 2
 _MAX_LOGS_PER_JOB = 200
@@ -350,11 +358,29 @@ class ActiveDriver:
                     stack.callback(self._recovery_lock.release)
             if self._outcome.done():
                 return
-            await self._start_call(mark_recovery, store, True)
+            await self._start_call(set_marker, store, RECOVERY_NAME, True)
             self._start_storage_command(command)
             while not self._outcome.done() and self.scheduler.is_job_busy(command.job_id):
                 await asyncio.sleep(_RECOVERY_POLL_SECONDS)
-            await self._start_call(mark_recovery, store, False)
+            if is_running := not self._outcome.done() and self.scheduler.is_running(command.job_id):
+                await self._start_call(set_marker, store, DISPATCH_NAME, True)
+            await self._start_call(set_marker, store, RECOVERY_NAME, False)
+        if is_running:
+            self._recoveries.add(removal := asyncio.create_task(self._remove_dispatch_marker(store)))
+            removal.add_done_callback(self._recoveries.remove)
+
+    async def _remove_dispatch_marker(self, store: JobStore) -> None:
+        """Waits until a task of the job commits, or this scheduler no longer runs it."""
+
+        def get_committed_count() -> int | None:
+            is_running = not self._outcome.done() and self.scheduler.is_running(store.job_id)
+            status = self.scheduler.get_job_status(store.job_id) if is_running else None
+            return status.committed_task_count if status else None
+
+        initial_count = get_committed_count()
+        while initial_count is not None and get_committed_count() == initial_count:
+            await asyncio.sleep(_DISPATCH_POLL_SECONDS)
+        await self._start_call(set_marker, store, DISPATCH_NAME, False)
 
     def _start_storage_command(self, command: StorageCommand) -> None:
         is_long = isinstance(command, CommitJob | DeleteFiles | FinalizeJob | LinkSavedFiles)

@@ -2,6 +2,7 @@
 
 A scheduler leaves a marker in the job directory, and its successor counts it. An exception names its job. A signal does
 not, so a marker exists for as long as a job's recovery runs, which repeats whatever work has crashed the predecessor.
+Another marker follows it until a task commits. It is weaker evidence, because every job that waits has one.
 """
 
 import itertools
@@ -23,14 +24,17 @@ _MAX_EXCEPTION_COUNT = 3
 """A new scheduler rebuilds its state, which cures an error that depends on timing."""
 _MAX_CRASH_COUNT = 6
 """For signals, which can also come from another job or from outside."""
+_MAX_DISPATCH_CRASH_COUNT = 20
+"""For those after the recovery, which include an operator's restarts."""
 _MAX_MESSAGE_LENGTH = 800
 _EXCEPTION_NAME = "crash-exception"
-_RECOVERY_NAME = "crash-recovery"
+RECOVERY_NAME = "crash-recovery"
+DISPATCH_NAME = "crash-dispatch"
 
 
 class CrashSummary(NamedTuple):
     crash_count: int = 0
-    """Since the job's latest decision or task record."""
+    """Since the job's latest decision or task record. Omits the signals that came after a recovery."""
     has_failed_job: bool = False
 
 
@@ -51,26 +55,31 @@ def record_exception(storage: Storage, job_id: str, error: BaseException) -> Non
         storage.create_inline_record(f"{JobStore(storage, job_id).job_directory}/{_EXCEPTION_NAME}", message)
 
 
-def mark_recovery(store: JobStore, is_running: bool) -> None:
+def set_marker(store: JobStore, name: str, is_running: bool) -> None:
     with suppress(PartitaError, OSError):
         change_marker = store.storage.create_empty_file if is_running else store.storage.remove_file
-        change_marker(f"{store.job_directory}/{_RECOVERY_NAME}")
+        change_marker(f"{store.job_directory}/{name}")
 
 
 def count_crashes(store: JobStore) -> CrashSummary:
     """Replaces the predecessor's markers by a record, and fails a running job that has reached a limit."""
     with suppress(PartitaError, OSError):
         storage, directory = store.storage, store.job_directory
-        markers = [name for name in (_EXCEPTION_NAME, _RECOVERY_NAME) if is_present(storage, f"{directory}/{name}")]
+        names = (_EXCEPTION_NAME, RECOVERY_NAME, DISPATCH_NAME)
+        markers = [name for name in names if is_present(storage, f"{directory}/{name}")]
         paths = (f"{directory}/crash-{number}" for number in itertools.count(1))
         records = list(map(storage.read_record, itertools.takewhile(lambda path: is_present(storage, path), paths)))
         if not (markers or records):
             return CrashSummary()
         history = store.read_history()
         progress = b"%d-%d" % (len(history.decisions), store.count_saved_tasks())
-        crash_count = records.count(progress) + bool(markers)
+        is_after_recovery = markers == [DISPATCH_NAME]
+        record = b"%s-dispatch" % progress if is_after_recovery else progress
+        crash_count = records.count(record) + bool(markers)
         max_count, cause = _MAX_CRASH_COUNT, "by a signal. Check the driver's memory limit and its kernel log."
-        if _EXCEPTION_NAME in markers:
+        if is_after_recovery:
+            max_count, cause = _MAX_DISPATCH_CRASH_COUNT, f"{cause} Another job or a restart may be the cause."
+        elif _EXCEPTION_NAME in markers:
             error = storage.read_record(f"{directory}/{_EXCEPTION_NAME}").decode(errors="replace")
             max_count = _MAX_EXCEPTION_COUNT
             cause = f"with {error}. This is a bug in Partita. The driver's log has the traceback."
@@ -78,8 +87,8 @@ def count_crashes(store: JobStore) -> CrashSummary:
             message = f"the job has crashed its scheduler {crash_count} times without progress, last {cause}"
             fail_job(store, history, Failure(message, time.time()))
         elif markers:
-            storage.create_inline_record(f"{directory}/crash-{len(records) + 1}", progress)
+            storage.create_inline_record(f"{directory}/crash-{len(records) + 1}", record)
         for name in markers:
             storage.remove_file(f"{directory}/{name}")
-        return CrashSummary(crash_count, must_fail)
+        return CrashSummary(records.count(progress) if is_after_recovery else crash_count, must_fail)
     return CrashSummary()

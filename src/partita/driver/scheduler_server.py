@@ -9,6 +9,7 @@ import msgspec
 
 from partita.control import messages
 from partita.control.channel import CHANNEL_ERRORS, Channel
+from partita.control.descriptors import get_client_connection_limit
 from partita.control.errors import ProtocolError
 from partita.driver.active_driver import ActiveDriver
 from partita.driver.heartbeat_filter import HeartbeatFilter
@@ -22,6 +23,8 @@ from partita.scheduler.leases import SchedulerLoad, SyncRequest
 CLIENT_IDLE_SECONDS = 600.0
 _MAX_TURN_MESSAGE_COUNT = 16
 _CONFIRMATION_POLL_SECONDS = 0.05
+_REPEATABLE_REQUEST_TYPES = (messages.NotifyJobRequest, messages.JobStatusRequest, messages.ClusterStatusRequest)
+"""Those of DriverClient, which connects again if the driver has closed its connection."""
 
 Request = messages.ClientRequest | SyncRequest
 HELLO_DECODER: msgspec.msgpack.Decoder[messages.Hello] = msgspec.msgpack.Decoder(messages.Hello)
@@ -44,7 +47,7 @@ class SchedulerServer:
         self._driver = driver
         self._engine_version = engine_version
         self._selector = selector
-        self._worker_count = 0
+        self._worker_count = self._client_count = 0
 
     async def serve_passed_channel(self, channel: Channel) -> None:
         """The driver has authenticated the peer, which awaits the reply to its SchedulerHello."""
@@ -66,7 +69,11 @@ class SchedulerServer:
             finally:
                 self._worker_count -= 1
         else:
-            await self._serve_client(channel)
+            self._client_count += 1
+            try:
+                await self._serve_client(channel, is_excess=self._client_count > get_client_connection_limit())
+            finally:
+                self._client_count -= 1
 
     def _find_version_mismatch(self, hello: messages.Hello) -> str | None:
         versions = [("Partita", __version__, hello.partita_version)]
@@ -119,12 +126,16 @@ class SchedulerServer:
             case messages.DrainNotice():
                 self._driver.handle_event(events.WorkerDraining(worker_id))
 
-    async def _serve_client(self, channel: Channel) -> None:
+    async def _serve_client(self, channel: Channel, is_excess: bool) -> None:
         while True:
             async with asyncio.timeout(CLIENT_IDLE_SECONDS):
                 request = await channel.receive_message(_REQUEST_DECODER)
+                if is_excess and isinstance(request, messages.JobStatusRequest):
+                    request = msgspec.structs.replace(request, wait_seconds=0.0)
                 channel.send_message(await self._answer_request(request))
                 await channel.flush()
+                if is_excess and isinstance(request, _REPEATABLE_REQUEST_TYPES):
+                    return
 
     async def _answer_request(self, request: Request) -> object:
         """Answers the requests that the driver sends or relays to a further scheduler."""

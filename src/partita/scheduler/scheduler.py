@@ -285,7 +285,10 @@ class Scheduler:
             paths = frozenset(read.path for read in blocked_reads.get(attempt_id, ()))
             self._pool.attempt_index.set_blocked_paths(running, paths)
             if attempt_id in event.stalls and (run := self._find_run(running.attempt)) is not None:
-                run.attempt_stalls.record_stall(running, event.stalls[attempt_id], now)
+                # A function may wait for its worker's mount, which says nothing about an attempt on a healthy one.
+                attempts = running.task.attempts if running.task and worker.unhealthy_reason else ()
+                if all(self._pool.workers[item.worker_id].unhealthy_reason for item in attempts):
+                    run.attempt_stalls.record_stall(running, event.stalls[attempt_id], now)
             # A heartbeat that waited for a busy driver may be older than the attempt.
             is_expected = running.order_number <= event.start_order_count and not running.is_reported
             is_absent = is_expected and now - running.reported_at > self._context.config.heartbeat_timeout_seconds

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -18,6 +19,8 @@ from partita.model.call_record import RECORD_BYTES, STACK_SIGNAL, CallRecord
 from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pipe import SIZE_PREFIX, ExecutorReport, ExecutorRequest, ExecutorStarted, encode_message
 
+DESCRIPTOR_LIMIT_ERRNOS = (errno.EMFILE, errno.ENFILE)
+_OPEN_RETRY_SECONDS = 0.1
 _LOG_TAIL_BYTES = 8 << 10
 _MAX_STACK_BYTES = 16 << 10
 _MFD_CLOEXEC = 1
@@ -67,12 +70,25 @@ class ExecutorHandle:
                 (size,) = SIZE_PREFIX.unpack(await reader.readexactly(SIZE_PREFIX.size))
                 report = _REPORT_DECODER.decode(await reader.readexactly(size))
                 if isinstance(report, ExecutorStarted):
-                    if self._is_killed:
+                    if (process := await self._open_process(report.process_id)) is None:
                         return
-                    self._process, self._writer = psutil.Process(report.process_id), writer
+                    self._process, self._writer = process, writer
                     writer.write(self._unsent_request)
                     self._unsent_request = b""
                 yield report
+
+    async def _open_process(self, process_id: int) -> psutil.Process | None:
+        """Waits for a free descriptor. Returns None once the handle is killed, or the process has exited."""
+        while not self._is_killed:
+            try:
+                return psutil.Process(process_id)
+            except OSError as error:
+                if error.errno not in DESCRIPTOR_LIMIT_ERRNOS:
+                    raise
+            await asyncio.sleep(_OPEN_RETRY_SECONDS)
+            if self._socket.fileno() < 0 or _has_peer_closed(self._socket):  # Its process id may be reused.
+                break
+        return None
 
     def read_resident_bytes(self) -> int:
         """Returns the previous value while /proc cannot be read, as after EMFILE. So does read_cpu_seconds."""

@@ -1,7 +1,6 @@
 """Runs attempts on warm executors, enforces their memory limits and replaces executors that die."""
 
 import asyncio
-import errno
 import logging
 import math
 import signal
@@ -20,7 +19,7 @@ from partita.model.errors import PartitaError
 from partita.storage.directory_identity import DirectoryIdentity
 from partita.worker.attempt_monitor import AttemptMonitor
 from partita.worker.blocked_reads import BlockedReads
-from partita.worker.executor_handle import ExecutorHandle
+from partita.worker.executor_handle import DESCRIPTOR_LIMIT_ERRNOS, ExecutorHandle
 from partita.worker.launcher import ExecutorLauncher
 from partita.worker.pipe import (
     ExecutorExited,
@@ -50,7 +49,6 @@ _MIN_SPARE_EXECUTOR_BYTES = 256 << 20
 """A smaller executor counts as this size, because the checks of its files still allocate memory."""
 _MAX_START_FAILURES_PER_SLOT = 3
 _BLOCKED_CPU_SECONDS = 0.05
-_DESCRIPTOR_LIMIT_ERRNOS = (errno.EMFILE, errno.ENFILE)
 
 _logger = logging.getLogger(__name__)
 
@@ -170,7 +168,7 @@ class ExecutorPool:
         try:
             executor = self._take_executor(owner, assignment.has_functions, max_idle_bytes)
         except OSError as error:
-            if error.errno not in _DESCRIPTOR_LIMIT_ERRNOS:
+            if error.errno not in DESCRIPTOR_LIMIT_ERRNOS:
                 raise
             failure = AttemptFailure("storage", f"the worker cannot start an executor: {error.strerror}")
             self._report_attempt(AttemptReport(assignment.attempt, failure=failure))
@@ -399,5 +397,5 @@ def _ignore_descriptor_limit() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno not in _DESCRIPTOR_LIMIT_ERRNOS:
+        if error.errno not in DESCRIPTOR_LIMIT_ERRNOS:
             raise

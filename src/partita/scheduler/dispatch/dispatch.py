@@ -242,7 +242,9 @@ class Dispatcher:
             return False
         if straggler.is_rewrite:
             is_overdue = is_write_overdue(task, pool, now, self._context.config.min_speculation_seconds)
-            return is_overdue and not (straggler.is_urgent and would_block(run.spec.job_id, task, pool, now))
+            return is_overdue and not (
+                straggler.is_urgent and would_block(run.spec.job_id, task, pool, now, is_rewrite=True)
+            )
         has_budget = straggler.is_certain or has_duplicate_budget(task.task_set, pool)
         return has_budget and not would_block(run.spec.job_id, task, pool, now)
 

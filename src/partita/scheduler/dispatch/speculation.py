@@ -109,13 +109,22 @@ def has_duplicate_budget(task_set: TaskSet, pool: WorkerPool) -> bool:
     return task_set.statistics.duplicate_count < max(_MIN_DUPLICATE_COUNT, len(task_set.tasks) * share)
 
 
-def would_block(job_id: str, task: TaskState, pool: WorkerPool, now: float) -> bool:
-    """Whether another attempt of the task would probably wait for the same storage as those that occupy slots now."""
+def would_block(job_id: str, task: TaskState, pool: WorkerPool, now: float, *, is_rewrite: bool = False) -> bool:
+    """Whether another attempt of the task would probably wait for the same storage as those that occupy slots now.
+
+    A rewrite has a budget, so it need not wait for a duplicate whose mount froze before it reached the task's files.
+    """
     attempts = [
         running
         for running in pool.attempt_index.list_attempts(job_id, task)
         if not pool.workers[running.worker_id].is_unresponsive
     ]
+    if is_rewrite:
+        attempts[1:] = [
+            running
+            for running in attempts[1:]
+            if running.progress or running.blocked_paths or not pool.workers[running.worker_id].has_only_slow_writes
+        ]
     if not attempts:
         return False
     seconds = now - attempts[-1].started_at

@@ -42,6 +42,7 @@ class LossDetector:
         self._corruption_reporters: dict[str, str] = {}
         self._unsampled_paths: list[str] = []
         self._remaining_sample_count = 0
+        self._is_sample_due = False
         self._check_count = 0
         self._probed_at = self._writable_since = -math.inf
         self._probe_issued_at = 0.0
@@ -102,17 +103,23 @@ class LossDetector:
             self._remaining_sample_count -= 1
             self.check_read(BlockedRead(self._unsampled_paths.pop(), None, 0.0))
 
+    def _sample_beside_blocked_check(self) -> None:
+        """Other lost files should begin their wait now, unless a saturated mount explains the check's duration."""
+        now, oldest_suspect = self._context.now, next(iter(self._suspects.values()), None)
+        usual_seconds = _PROBES_PER_CHECK * (now - self._probe_issued_at)
+        if self._is_sample_due and oldest_suspect and now - oldest_suspect.checked_since >= usual_seconds:
+            self._is_sample_due, self._unsampled_paths = False, self._graph.list_needed_paths()
+            self.sample_other_files()
+
     def _list_expired_suspects(self) -> tuple[str, ...]:
         """Call after a successful write. A mount may block a read for minutes before it reports an error."""
         now, config = self._context.now, self._context.config
         if now - self._probed_at > _MAX_PROBE_GAP_SECONDS:
-            self._writable_since = now
-            if self._suspects:  # The file check takes long, so other lost files should begin their wait now.
-                self._unsampled_paths = self._graph.list_needed_paths()
-                self.sample_other_files()
+            self._writable_since, self._is_sample_due = now, True
         else:
             self._probe_seconds = max(now - self._probe_issued_at, _PROBE_DECAY_FACTOR * self._probe_seconds)
         self._probed_at = now
+        self._sample_beside_blocked_check()
         check_seconds = max(config.file_check_seconds, _PROBES_PER_CHECK * self._probe_seconds)
         # A check may wait for a thread until the earlier checks have ended, which says nothing about its own file.
         checks, min_end = self._context.passed_file_checks, now - check_seconds
