@@ -12,6 +12,7 @@ from typing import NoReturn
 from partita.cli.exit_codes import ExitCode, get_error_exit_code
 from partita.cli.interrupts import defer_interrupts, install_interrupt_handlers, restore_interrupts
 from partita.cli.terminal import print_message, reopen_closed_streams
+from partita.control.thread_starts import retry_dead_threads
 from partita.model.errors import PartitaError
 from partita.model.version import __version__
 
@@ -45,6 +46,7 @@ def main() -> NoReturn:
     # NumPy would otherwise start one spinning BLAS thread for each core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     _restart_in_utf8_mode()
+    retry_dead_threads()
     reopen_closed_streams()
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # PYTHONIOENCODING overrides the UTF-8 mode.

@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable
 from typing import NoReturn
 
+from partita.control.thread_starts import retry_dead_threads
 from partita.model.errors import PartitaError, UsageError
 from partita.storage.directory_identity import DirectoryIdentity
 
@@ -65,6 +66,7 @@ def run_module(
 ) -> NoReturn:
     """The entry point of `python -m NAME`, which starts faster than the full command."""
     exit_on_stop_signals()
+    retry_dead_threads()
     parser = argparse.ArgumentParser(prog=f"python -m {name}")
     add_arguments(parser)
     try:
