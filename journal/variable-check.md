@@ -14,12 +14,13 @@ refused or failed valid queries.
 
 The guard carries the query, its empty tables, its views and macros, and the client's variables. A task creates them in a new database, sets the
 job's variables, and repeats the planner's analysis. Any difference in a scan that DuckDB keeps fails the job. The samples of `variable_casts.py`
-remain, but only as the prediction: a miss is an error, not a wrong row. The probes of 0, 1 and NULL and two refusals are deleted.
+remain, but only as the prediction: a miss is an error, not a wrong row. The probes of 0, 1 and NULL and three refusals are deleted. A scan now also gains the
+casts on which all samples agree, as under `WHERE v > 0`.
 
 | 144 random queries over CSV files with table variables | Right rows | Refused | Failed in the guard | Wrong |
 |---|---|---|---|---|
 | Rules | 98 | 38 | 8 | 0 |
-| Check with the real values | 137 | 6 | 1 | 0 |
+| Check with the real values | 143 | 0 | 1 | 0 |
 
 **Wrong guess: that the planner's analysis was right for constants.** Without its refusal, `v IN (4, a)` passed the check and lost a row.
 [So did `4 IN (4, a)`](bugs/bug-constant-term-drops-csv-row.md), without any variable.

@@ -3,7 +3,6 @@
 import pytest
 
 from partita.duckdb_adapter.variables import substitute_variables
-from partita.model.errors import UnsupportedQueryError
 from partita.model.settings import JobSettings
 from tests.planner.tables import build_script, scale_sources
 from tests.support.inline import run_script
@@ -101,19 +100,9 @@ def prices_path(tmp_path):
         "SELECT price::INTEGER AS price, {step} AS step FROM '{path}'",
         "SELECT price::VARCHAR AS price FROM '{path}' WHERE id < {step}",
         "SELECT price * 2 AS price FROM '{path}' WHERE {step} IS NULL OR id = 1",
+        "SELECT price::VARCHAR AS price FROM '{path}' WHERE {step} > 0",
+        "SELECT price::VARCHAR AS price FROM '{path}' WHERE {step} IS NULL OR id < {step}",
     ],
 )
 def test_variable_acts_as_a_constant_beside_a_cast_of_a_csv_column(run_query, prices_path, query):
     run_query(query.format(step=STEP, path=prices_path))
-
-
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT price::VARCHAR FROM '{path}' WHERE {step} > 0",
-        "SELECT CASE WHEN {step} > 0 THEN price::VARCHAR END AS price FROM '{path}'",
-    ],
-)
-def test_csv_reading_that_depends_on_the_value_of_a_variable_is_refused(run_query, prices_path, query):
-    with pytest.raises(UnsupportedQueryError, match="the value of a variable decides"):
-        run_query(query.format(step=STEP, path=prices_path))

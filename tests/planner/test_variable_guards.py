@@ -54,6 +54,8 @@ def assert_matches_duckdb(script):
             [4, "NULL"],
             [1, 2],
         ),
+        (f"SELECT CASE WHEN {FIRST} > 5 THEN price::VARCHAR END AS x FROM {PRICES}", [6], [1]),
+        (f"SELECT price::VARCHAR AS x FROM {PRICES} WHERE {FIRST} IS NULL OR id > {FIRST}", ["NULL"], [1]),
         (f"SELECT id FROM {LENIENT_PRICES} WHERE {FIRST} IN (4, quantity)", [4], [3]),
         (f"SELECT id FROM {LENIENT_PRICES} WHERE {FIRST} NOT BETWEEN 5 AND quantity", [4], [9]),
         (f"SELECT id FROM {LENIENT_PRICES} WHERE {FIRST} > 0 OR quantity > 2", [1], [0]),

@@ -53,7 +53,7 @@ from partita.duckdb_adapter.script import Script, SetupStatement, format_redefin
 from partita.duckdb_adapter.session_settings import capture_settings, copy_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import tokenize
 from partita.duckdb_adapter.utc_offsets import check_time_columns
-from partita.duckdb_adapter.variable_casts import remove_stopped_casts
+from partita.duckdb_adapter.variable_casts import predict_reader_casts
 from partita.duckdb_adapter.variable_guards import build_variable_guard
 from partita.duckdb_adapter.virtual_columns import VIRTUAL_COLUMNS, refuse_virtual_column
 from partita.ir.quoting import quote_identifier
@@ -350,7 +350,7 @@ class _ScriptBinder:
         ]
 
     def _guard_variables(self, sql: str, query: BoundQuery, sources: Mapping[str, Source]) -> BoundQuery:
-        query = remove_stopped_casts(sql, query, sources, self._binder, self._variables.assume_sample)
+        query = predict_reader_casts(sql, query, sources, self._binder, self._variables.assume_sample)
         definitions = self._names.list_used_definitions([sql])
         references = self._dependencies.list_references([sql], definitions)
         variables = self._variables.list_variables()

@@ -44,8 +44,6 @@ def find_reader_casts(
     if not csv_sources:
         return {}
     (plan,) = binder.serialize_plan(query)["plans"]
-    if has_variable_condition(plan) and any(_may_become_cast_list(node, csv_sources) for node in walk_plan(plan)):
-        raise refuse_cast("a CSV column", "the value of a variable decides whether DuckDB casts the file's text")
     if bounds and any(source.generated_column_names for source in csv_sources.values()) and _filters_by_variable(plan):
         bounds = replace(bounds, max_scan_count=sys.maxsize)  # In EXPLAIN, no reader absorbs a filter on a placeholder.
     select_lists = [node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_PROJECTION"]
@@ -72,16 +70,6 @@ def find_reader_casts(
     return casts
 
 
-def has_variable_condition(node: Any) -> bool:
-    """Whether a boolean in node reads a computed variable and no column, so that DuckDB simplifies by its value."""
-    if isinstance(node, list):
-        return any(map(has_variable_condition, node))
-    if not isinstance(node, dict):
-        return False
-    is_boolean = "expression_class" in node and node.get("return_type", {}).get("id") == "BOOLEAN"
-    return (is_boolean and is_constant_variable(node)) or has_variable_condition(list(node.values()))
-
-
 def _filters_by_variable(plan: Json) -> bool:
     conditions = (node["expressions"] for node in walk_plan(plan) if node["type"] == "LOGICAL_FILTER")
     return VARIABLE_PREFIX in str(list(conditions))
@@ -89,30 +77,6 @@ def _filters_by_variable(plan: Json) -> bool:
 
 def is_constant_variable(expression: Json | list[Json]) -> bool:
     return not _find_references(expression) and VARIABLE_PREFIX in str(expression)
-
-
-def _may_become_cast_list(node: Json, csv_sources: Mapping[str, Source]) -> bool:
-    """Whether node is a projection over a CSV scan with an item that is, or may simplify to, a cast of a column."""
-    if node["type"] != "LOGICAL_PROJECTION":
-        return False
-    scan = node
-    while scan["children"] and scan["type"] != "LOGICAL_AGGREGATE_AND_GROUP_BY":  # No value can remove an aggregate.
-        scan = scan["children"][0]
-    reads_csv = (scan.get("function_data") or {}).get("table") in csv_sources
-    return reads_csv and any(
-        _is_column_cast(item) or (has_variable_condition(item) and contains_column_cast(item))
-        for item in node["expressions"]
-    )
-
-
-def _is_column_cast(node: Json) -> bool:
-    return node.get("type") == "OPERATOR_CAST" and node["children"][0]["type"] == "BOUND_REF"
-
-
-def contains_column_cast(node: Any) -> bool:
-    if isinstance(node, dict):
-        return _is_column_cast(node) or contains_column_cast(list(node.values()))
-    return isinstance(node, list) and any(map(contains_column_cast, node))
 
 
 def _count_cast_columns(

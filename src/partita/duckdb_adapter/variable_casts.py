@@ -15,7 +15,7 @@ from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.bound_expressions import VARIABLE_PREFIX
 from partita.duckdb_adapter.bound_query import BoundQuery
 from partita.duckdb_adapter.csv_cast_bounds import CastBounds, walk_plan
-from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS, find_reader_casts
+from partita.duckdb_adapter.csv_casts import TABLE_ONLY_OPTIMIZERS, ReaderCast, find_reader_casts
 from partita.model.errors import PlanningError
 from partita.model.plan import Source
 
@@ -27,21 +27,21 @@ _SAMPLES = (
 """A variable takes the first text that its type accepts. One sample can contradict another term of its filter."""
 
 
-def remove_stopped_casts(
+def predict_reader_casts(
     sql: str,
     query: BoundQuery,
     sources: Mapping[str, Source],
     binder: Binder,
     assume_sample: Callable[[Sequence[str], Sequence[int]], AbstractContextManager[None]],
 ) -> BoundQuery:
-    """query is the binding of sql. A scan keeps its casts unless it has none under some sample."""
-    if not any(query.reader_casts.values()):
+    """query is the binding of sql. A scan gets the casts on which all samples agree, and none if one has none."""
+    if not (csv_sources := {name: source for name, source in sources.items() if source.casts_text}):
         return query
-    csv_sources = {name: source for name, source in sources.items() if source.casts_text}
     indexes = sorted(set(map(int, re.findall(rf"{VARIABLE_PREFIX}(\d+)", str(binder.serialize_plan(sql))))))
     removed_scans: set[int] = set()
+    sampled_casts: dict[int, list[Mapping[int, ReaderCast]]] = {}
     # Equal values contradict `x >= low AND x < high`, so DuckDB removes the scan. Then each variable is sampled alone.
-    for subset, texts in product([indexes, *([index] for index in indexes)], _SAMPLES):
+    for subset, texts in product([indexes, *([index] for index in indexes)], _SAMPLES if indexes else ()):
         if subset is not indexes and not any(map(query.reader_casts.get, removed_scans)):
             break
         with suppress(PlanningError), assume_sample(texts, subset):
@@ -49,6 +49,12 @@ def remove_stopped_casts(
             plan = binder.optimize_query(sql, (*TABLE_ONLY_OPTIMIZERS, "cte_inlining"))
             scan_indexes = {node["table_index"] for node in walk_plan(plan) if node["type"] == "LOGICAL_GET"}
             removed_scans |= query.reader_casts.keys() - scan_indexes
-            kept_casts = {i: item for i, item in query.reader_casts.items() if i in casts or i not in scan_indexes}
-            query = replace(query, reader_casts=kept_casts)
-    return query
+            for index in scan_indexes:
+                sampled_casts.setdefault(index, []).append(casts.get(index, {}))
+    reader_casts = dict(query.reader_casts)
+    for index, (first, *others) in sampled_casts.items():
+        if not all([first, *others]):
+            reader_casts.pop(index, None)
+        elif all(item == first for item in others):
+            reader_casts[index] = first
+    return replace(query, reader_casts=reader_casts)

@@ -19,10 +19,9 @@ from partita.ir.expressions import (
     Call,
     Expression,
     build_call,
-    build_case,
     build_cast,
+    build_coalesce,
     build_formula,
-    build_null_test,
     build_string,
     build_total_predicate,
     contains_python_call,
@@ -52,9 +51,9 @@ def add_variable_guard(
     ]
     arguments = build_string(guard.encoded_query), build_call("list_value", texts, ListType(VARCHAR))
     rows = reduce(lambda left, right: Join(left, right, "inner"), (value.operator for value in values.values()))
-    rows, message = context.define_attribute(rows, "message", build_call(GUARD_FUNCTION_NAME, arguments, VARCHAR))
-    error = build_cast(build_call("error", [message], ScalarType.NULL), BOOLEAN)
-    rows = Filter(rows, (build_case([(build_null_test(message, is_null=True), TRUE)], error),))
+    # error() returns NULL for a NULL message.
+    error = build_call("error", [build_call(GUARD_FUNCTION_NAME, arguments, VARCHAR)], ScalarType.NULL)
+    rows = Filter(rows, (build_coalesce([build_cast(error, BOOLEAN), TRUE]),))
     checked = share_operator(Project(rows, tuple(value.attributes[0] for value in values.values()), {}), context)
     return {
         **tables,
