@@ -30,8 +30,8 @@ def scale_estimates(row_factor: int, generator: random.Random) -> Iterator[None]
     """Multiplies the row counts of most sources, and the widths of some columns."""
     width_factors = generator.choice([[1], [1, 1, 100]])
 
-    def estimate_scaled_source(*arguments: Any) -> SourceEstimate:
-        estimate = estimate_source(*arguments)
+    def estimate_scaled_source(*arguments: Any, **options) -> SourceEstimate:
+        estimate = estimate_source(*arguments, **options)
         widths = {name: width * generator.choice(width_factors) for name, width in estimate.column_widths.items()}
         if row_factor == 1 or generator.random() < 0.3:
             return replace(estimate, column_widths=widths)
