@@ -83,6 +83,11 @@ def build_tables_with_two_outputs(pages, count):
     return build_tables(pages, count) + format_copy("SELECT count(*) AS row_count FROM t", "count")
 
 
+def build_self_inserts(pages, count):
+    statements = (f"INSERT INTO t SELECT id + 1, score FROM t WHERE score = {index % 5};" for index in range(count))
+    return f"CREATE TABLE t AS SELECT id, score FROM {pages};" + "".join(statements) + format_copy("FROM t")
+
+
 def build_outputs(pages, count):
     return "".join(format_copy(f"FROM {pages} WHERE id % {count} = {index}", f"part{index}") for index in range(count))
 
@@ -94,6 +99,7 @@ def build_outputs(pages, count):
         (build_subqueries, 8, 8),
         (build_tables, 15, 5),
         (build_tables_with_two_outputs, 15, 5),
+        (build_self_inserts, 16, 5),
         (build_outputs, 20, 5),
     ],
 )
@@ -108,6 +114,16 @@ def test_calls_for_four_times_the_size(tmp_path, pages, build_script, count, max
 
 def test_chain_of_tables_may_exceed_the_recursion_limit(tmp_path, pages):
     assert len(plan_script(build_tables(pages, 220), tmp_path).stages) >= 220
+
+
+def test_chain_of_self_inserts_keeps_the_order_of_insertion(tmp_path, pages):
+    query = "CREATE TABLE u AS SELECT *, row_number() OVER () AS number FROM t;" + format_copy("FROM u")
+    check_rows(build_self_inserts(pages, 18).replace(format_copy("FROM t"), query), tmp_path)
+
+
+def test_chain_of_ctes_may_exceed_the_recursion_limit(tmp_path, pages):
+    steps = "".join(f", c{i + 1} AS (SELECT id, score + 1 AS score FROM c{i} WHERE id <> {i})" for i in range(300))
+    check_rows(format_copy(f"WITH c0 AS (FROM {pages} ORDER BY score DESC, id){steps} FROM c300 LIMIT 7"), tmp_path)
 
 
 def test_sample_queries_do_not_grow_with_the_outputs(tmp_path, pages, monkeypatch):

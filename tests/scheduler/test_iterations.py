@@ -13,9 +13,10 @@ from partita.execution.exchange import reader
 from partita.model import recursion
 from partita.model.errors import PermanentTaskError
 from partita.model.settings import JobSettings
-from partita.optimizer.recursion import localize_recursions
+from partita.optimizer.recursion import distribute_recursions, localize_recursions
 from partita.scheduler import events
 from partita.scheduler.graph.iterations import LoopSets
+from partita.scheduler.graph.task_set import TaskSet
 from tests.planner.tables import scale_sources
 from tests.support.in_process_cluster import InProcessCluster
 from tests.support.oracle import assert_matches_duckdb
@@ -59,6 +60,20 @@ def run_components(cluster, name):
     status = cluster.run_request(JobRequest(script, SETTINGS))
     assert assert_matches_duckdb(script, Path(name).absolute()) == 40
     return status
+
+
+def test_search_for_unneeded_files_is_not_cubic_in_the_iterations(tmp_path, monkeypatch):
+    """With UNION, each iteration reads all earlier ones."""
+    calls, is_consumed = [], TaskSet.is_consumed
+    monkeypatch.setattr(TaskSet, "is_consumed", lambda self, depth: calls.append(depth) or is_consumed(self, depth))
+    anchor = "SELECT min(a) FROM 'edges/*.parquet' GROUP BY a % 2"
+    query = f"WITH RECURSIVE t(n) AS ({anchor} UNION SELECT n + 2 FROM t WHERE n < 60) FROM t"
+    script = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    monkeypatch.setattr(distribute_recursions, "_has_small_inputs", lambda root, context: False)
+    status = FaultyCluster(tmp_path / "storage").run_request(JobRequest(script, SETTINGS))
+    assert assert_matches_duckdb(script, tmp_path / "output") == 62
+    assert any(stage.name.endswith("-iteration30") for stage in status.stages)
+    assert len(calls) < 5 * 30**2
 
 
 def test_iterations_read_the_invariant_exchange_without_writing_it_again(tmp_path):

@@ -213,6 +213,6 @@ def refuse_deep_nesting() -> UnsupportedQueryError:
     return UnsupportedQueryError(
         "A query that nests this deeply",
         "it exceeds a recursion limit",
-        "split a long chain of CTEs or subqueries into several jobs, or "
+        "store the result of some of its joins or subqueries with CREATE TABLE, or "
         "replace long chains of + or || by list_sum or concat",
     )

@@ -41,7 +41,7 @@ def can_fail(expression: Expression) -> bool:
         return False
     if expression.name in ("error", INVALID_CAST):
         return True
-    if not find_attributes(expression) and expression.name != "LAMBDA":
+    if not expression.attributes and expression.name != "LAMBDA":
         return any(map(can_fail, expression.arguments))
     match get_properties(expression).failure:
         case "conversion":

@@ -1,6 +1,7 @@
 """Simplifies the members of structs that a query packs itself."""
 
 from dataclasses import replace
+from operator import is_
 
 from partita.ir.expressions import (
     NULL,
@@ -31,7 +32,8 @@ def fold_members(expression: Expression) -> Expression:
     """struct_pack(a := x).a becomes x, also through a CASE that returns the struct or NULL."""
     if not isinstance(expression, Call):
         return expression
-    call = replace(expression, arguments=tuple(map(fold_members, expression.arguments)))
+    arguments = tuple(map(fold_members, expression.arguments))
+    call = expression if all(map(is_, arguments, expression.arguments)) else replace(expression, arguments=arguments)
     if call.name not in MEMBER_FUNCTIONS or (index := _get_member_index(*call.arguments)) is None:
         return call
     match call.arguments[0]:

@@ -14,6 +14,10 @@ NARROW_VALUE_BYTES = 16
 """Up to this width, a value is not worth a change of the plan."""
 MAX_TABLE_DEPTH = 100
 """A longer chain of operators in a script's tables is cut by an exchange, because the rules recurse over each chain."""
+MAX_CTE_DEPTH = 170
+"""Likewise for a chain of CTEs, which has about two operators for each. DuckDB cannot parse a much deeper stage."""
+MAX_SELF_INSERT_COUNT = 8
+"""After this many INSERTs that read their own table, an exchange holds the table, so that later ones have one input."""
 MIN_SAMPLED_INPUT_BYTES = 128 << 20
 """If the scans decode less, a bad plan costs less than a sample."""
 MIN_FALLBACK_BYTES = 256 << 20

@@ -66,7 +66,7 @@ from partita.ir.operators import (
 )
 from partita.ir.positions import add_row_id
 from partita.ir.sampling import sample_scan
-from partita.ir.sharing import has_free_domain, share_operator, should_recompute
+from partita.ir.sharing import has_free_domain, should_recompute
 from partita.ir.statements import label_operators
 from partita.ir.table_order import (
     IMPLICIT_ORDER_NAME,
@@ -96,10 +96,22 @@ def lower_table_queries(
     nodes = (node for query in (*table_queries, *queries) if query.label for node in _walk_nodes(query.plan))
     variable_indexes = {index for node in nodes for index in _list_variable_indexes(node)}
     relations: dict[int, Relation] = {}
+    tables = {indexes for query in (*table_queries, *queries) for indexes in query.table_query_indexes.values()}
+    first_indexes = {index: indexes[0] for indexes in tables for index in indexes[1:]}
+    self_insert_indexes = {
+        index for index, first in first_indexes.items() if first in _list_table_query_indexes(table_queries[index])
+    }
     for index, query in enumerate(table_queries):
         if index not in reference_counts:
             context.notes.append(f"{query.label} does not run, because no output depends on it")
             continue
+        read_keys = {_find_table_key(node) for node in _walk_nodes(query.plan)}
+        merged_tables = {
+            key: _merge_self_inserts(indexes, self_insert_indexes, relations, context)
+            for key, indexes in query.table_query_indexes.items()
+            if key in read_keys
+        }
+        query = replace(query, table_query_indexes=merged_tables)
         relation = _lower_statement(query, relations, reader, context, is_table=True)
         if index in variable_indexes and relation.attributes[0].type == VARCHAR:
             # A later rule would remove a plain alias, and with it the name.
@@ -108,7 +120,7 @@ def lower_table_queries(
             relation = Relation(operator, (result,))
         is_deep = measure_depth(relation.operator) > thresholds.MAX_TABLE_DEPTH
         if is_deep or (reference_counts[index] > 1 and not should_recompute(relation.operator)):
-            relation = replace(relation, operator=share_operator(relation.operator, context))
+            relation = relation.share(context)
         relations[index] = relation
     return relations
 
@@ -142,6 +154,33 @@ def lower_query(
         columns[index] = definitions.define(build_rounding_check(columns[index], query.column_names[index]), "checked")
     operator, orders = _add_table_order(relation, context) if _has_stated_order(relation) else (relation.operator, ())
     return Output(definitions.extend(operator), tuple(columns), query.column_names, orders)
+
+
+def _merge_self_inserts(
+    indexes: tuple[int, ...], self_insert_indexes: Collection[int], relations: dict[int, Relation], context: PlanContext
+) -> tuple[int, ...]:
+    """Returns the parts of a table, with the earlier ones as one, which it adds to relations under a negative index.
+
+    Otherwise n statements INSERT INTO t FROM t would have n * n / 2 inputs.
+    """
+    merged_indexes, self_insert_count = list[int](), 0
+    for index in indexes:
+        merged_indexes.append(index)
+        self_insert_count += index in self_insert_indexes
+        if self_insert_count == thresholds.MAX_SELF_INSERT_COUNT:
+            if ~index not in relations:
+                parts = [relations[item] for item in merged_indexes]
+                table = _concatenate_relations([part.copy(context) for part in parts], context).share(context)
+                relations[~index] = replace(table, is_order_incidental=any(p.is_order_incidental for p in parts))
+            merged_indexes, self_insert_count = [~index], 0
+    return tuple(merged_indexes)
+
+
+def _concatenate_relations(parts: Sequence[Relation], context: PlanContext) -> Relation:
+    key_name = STATED_ORDER_NAME if any(map(_has_stated_order, parts)) else IMPLICIT_ORDER_NAME
+    union = build_union(parts, context)
+    table = concatenate_tables(union, key_name, context)
+    return Relation(table, union.outputs, table.orders)
 
 
 def _mark_table(relation: Relation, context: PlanContext) -> Relation:
@@ -300,13 +339,14 @@ class _Lowering:
                 "its readers would share the values that DuckDB draws for each of them",
                 "use a view for independent values, or remove NOT MATERIALIZED for shared ones",
             )
-        if reference_count > 1 and (is_forced or not should_recompute(definition.operator)):
+        is_deep = measure_depth(definition.operator) > thresholds.MAX_CTE_DEPTH
+        is_deep = is_deep and not has_free_domain(definition.operator)
+        if is_deep or (reference_count > 1 and (is_forced or not should_recompute(definition.operator))):
             if has_free_domain(definition.operator):
                 raise UnsupportedQueryError(
                     "A correlated CTE that is read twice", "it cannot be computed once", "join with the outer table"
                 )
-            definition = _mark_table(definition, self._context)
-            definition = replace(definition, operator=share_operator(definition.operator, self._context))
+            definition = _mark_table(definition, self._context).share(self._context)
         self._ctes[node.table_index] = definition
 
     def _lower_recursive_cte(self, node: bound.RecursiveCte) -> Relation:
@@ -426,12 +466,7 @@ class _Lowering:
         if not parts:
             outputs = self._create_values(types, 0)
             return Relation(build_empty(outputs), outputs)
-        if len(parts) == 1:
-            return parts[0]
-        key_name = STATED_ORDER_NAME if any(map(_has_stated_order, parts)) else IMPLICIT_ORDER_NAME
-        union = build_union(parts, self._context)
-        table = concatenate_tables(union, key_name, self._context)
-        return Relation(table, union.outputs, table.orders)
+        return parts[0] if len(parts) == 1 else _concatenate_relations(parts, self._context)
 
     def _lower_lateral_function(
         self, name: str, child: Relation, node: bound.Get, types: Sequence[DataType]
@@ -492,9 +527,10 @@ def _require_columns(operator: Operator, names: Collection[str]) -> Operator:
 
 
 def _walk_nodes(node: bound.Operator) -> Iterator[bound.Operator]:
-    yield node
-    for child in node.children:
-        yield from _walk_nodes(child)
+    pending = [node]
+    while pending:
+        yield (node := pending.pop())
+        pending += reversed(node.children)
 
 
 def _draws_random_values(node: bound.Operator) -> bool:

@@ -6,8 +6,8 @@ from dataclasses import dataclass, replace
 from partita.duckdb_adapter.bound_expressions import refuse_construct
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, SortKey
-from partita.ir.operators import Operator
-from partita.ir.sharing import copy_operator
+from partita.ir.operators import Operator, SharedScan
+from partita.ir.sharing import copy_operator, share_operator
 
 
 @dataclass(frozen=True)
@@ -32,6 +32,11 @@ class Relation:
         operator, mapping = copy_operator(self.operator, context)
         orders = tuple(replace(key, attribute=mapping[key.attribute]) for key in self.orders)
         return Relation(operator, tuple(mapping[attribute] for attribute in self.attributes), orders)
+
+    def share(self, context: PlanContext) -> "Relation":
+        """Returns the same rows from a shared subplan, without the attributes that only earlier steps have needed."""
+        outputs = tuple(dict.fromkeys((*self.attributes, *(key.attribute for key in self.orders))))
+        return replace(self, operator=SharedScan(outputs, share_operator(self.operator, context).shared_id, outputs))
 
 
 def select_columns(columns: tuple[Attribute | None, ...], indexes: Sequence[int]) -> tuple[Attribute | None, ...]:

@@ -159,7 +159,7 @@ def _move_into_projection(project: Project, value: Expression, context: PlanCont
     if is_volatile(folded) and not is_volatile(value):  # value may have a TRY, which rejects a volatile call.
         return None
     is_simplified = folded != inlined
-    if can_fail(folded) or sum(1 for _ in walk_expression(folded)) > _MAX_INLINED_NODE_COUNT:
+    if sum(1 for _ in walk_expression(folded)) > _MAX_INLINED_NODE_COUNT or can_fail(folded):
         moved = context.define_attribute(project.child, "member", folded) if is_simplified else None
     else:
         moved = (compute_value if is_simplified else _move_into)(project.child, folded, context)

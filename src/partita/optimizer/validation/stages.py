@@ -114,6 +114,8 @@ def _check_query(owner: str, query: _Query, engine: Engine) -> None:
     try:
         actual = engine.describe_query(f"WITH {definitions} {sql}" if definitions else sql)
     except PlanningError as error:
+        if "expression depth limit" in str(error):
+            raise RecursionError(f"a query of {owner} exceeds DuckDB's max_expression_depth") from error
         raise InvalidPlanError(f"a query of {owner} does not bind: {str(error).splitlines()[0]}") from error
     expected = [(column.name or name, column.type) for column, (name, _) in zip(columns, actual, strict=False)]
     is_expected = len(actual) == len(columns) and actual == expected

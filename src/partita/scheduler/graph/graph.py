@@ -306,16 +306,16 @@ class JobGraph:
         recomputation cannot cycle.
         """
         paths = []
-        for consumer in completed_set.list_upstream_sets():
-            for task_set in consumer.list_upstream_sets():
-                results = [task_set.result, *task_set.result.further_exchanges.values()] if task_set.result else []
-                has_files = any(result.exchange_files for result in results)
-                is_unneeded = task_set.is_consumed(2) and not any(map(self._may_repeat, task_set.consumer_sets))
-                if has_files and task_set.file_state == "present" and is_unneeded:
-                    task_set.file_state = "deleted"
-                    files = [file for result in results for file in result.exchange_files]
-                    paths += sorted({file.bundle_entry.path for file in files if file.bundle_entry})
-                    paths += [file.path for file in files]
+        # Each iteration of a recursion with UNION reads all earlier ones, so the cheapest conditions come first.
+        consumers = (consumer for consumer in completed_set.list_upstream_sets() if consumer.is_consumed(1))
+        for task_set in dict.fromkeys(item for consumer in consumers for item in consumer.list_upstream_sets()):
+            if task_set.file_state != "present" or any(map(self._may_repeat, reversed(task_set.consumer_sets))):
+                continue
+            results = [task_set.result, *task_set.result.further_exchanges.values()] if task_set.result else []
+            if (files := [file for result in results for file in result.exchange_files]) and task_set.is_consumed(2):
+                task_set.file_state = "deleted"
+                paths += sorted({file.bundle_entry.path for file in files if file.bundle_entry})
+                paths += [file.path for file in files]
         return paths
 
     def find_retained_stage(self, task_set: TaskSet) -> topology.RetainedStage | None:
