@@ -228,7 +228,7 @@ def test_a_filter_is_not_expanded_through_many_doublings(table_directory: Path) 
 
 @pytest.mark.parametrize(("term_count", "source"), [(900, "'{data}/pages/*.parquet'"), (900, "pages")])
 def test_deep_nesting_is_refused_with_a_remedy(term_count: int, source: str, table_directory: Path) -> None:
-    with pytest.raises(PlanningError, match=r"nests this deeply.*chain of CTEs.*list_sum"):
+    with pytest.raises(PlanningError, match=r"nests this deeply.*CREATE TABLE.*list_sum"):
         plan_query(f"SELECT {' + '.join(['id'] * term_count)} AS total FROM {source}", table_directory)
 
 
