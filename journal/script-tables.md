@@ -58,6 +58,7 @@ a use of those. Allowing the string without that record would have let `LIKE` on
 `CREATE OR REPLACE TABLE t AS FROM t WHERE id > (SELECT min(id) FROM t)` took time in proportion to 2^n. With 20 of them, a test
 had not ended after 70 s. With a cache for each call, 24 are planned in 6.6 s under the profiler. Inserts that read their own
 table remain slow to plan: 8 of `INSERT INTO t FROM t WHERE ...` took 7 s and 12 over 25 s. In a profile of 6, late materialization's search took 90% of the time.
+[A later change](bugs/bug-self-inserts-planning-time.md) made that linear.
 
 **The order of a table.** `LIMIT 100` and `OFFSET 100` of `SELECT DISTINCT id` each chose their own order, so a split into test
 and training rows covered 233 of 300 ids. A `LIMIT` or an unordered window over a shared table without a source order now sorts
