@@ -41,7 +41,7 @@ The entry in the task's record is a hint, and no digest or retained run contains
 | The append fails, times out, or the program is missing | The record has no entry |
 | The bundle is missing, truncated or unreadable | The reader opens the files |
 | Another bundle has taken the name | The index has the wrong checksum, and the reader opens that file |
-| Every copy of a chunk is damaged | The bundle's read fails, then the file's, and the producer runs again. One trial took 20 s, with a mount timeout of 3 s. |
+| Every copy of a chunk is damaged | The bundle's read fails, then the file's, and the producer runs again, [without the bundle](bugs/bug-bundle-blocks-recomputation.md). One trial took 20 s, with a mount timeout of 3 s. |
 | A block differs, after a valid index | It fails its checksum, and the reader takes it from the file |
 | The file is deleted or overwritten, and the bundle is not | The reader gets the committed rows from the bundle |
 

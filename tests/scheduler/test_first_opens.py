@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from partita.model.settings import JobSettings
 from partita.model.task import BundleEntry, SnapshotTask
-from partita.scheduler.commands import CommitLayout, PrefetchInput, StartAttempt
+from partita.scheduler.commands import CommitLayout, DeleteFiles, PrefetchInput, StartAttempt
 from partita.scheduler.config import MEBIBYTE, SchedulerConfig, apply_change_seconds
 from partita.scheduler.graph.task_builder import list_intermediate_files
 from partita.scheduler.sizing.fixed_tasks import apply_nominal_capacity
@@ -131,6 +131,27 @@ def test_readers_of_a_bundle_are_spread_and_the_run_merge_starts_beside_them(tmp
     cluster.run_to_set("stage1")
     assert len({start.worker_id for start in cluster.list_running("stage1")}) == 16
     assert cluster.list_running("stage0-run")
+
+
+def test_loss_of_a_bundled_file_deletes_the_bundle_and_its_recomputation_appends_nothing(tmp_path):
+    def execute_task(task, attempt_id):
+        result = execute_original(task, attempt_id)
+        if path := getattr(task, "bundle_path", ""):
+            file = result.exchange_file
+            return replace(result, exchange_file=file and replace(file, bundle_entry=BundleEntry(path, 0)))
+        return result
+
+    cluster = start_cluster(tmp_path, replace(SMALL_CONFIG, min_bundled_task_count=1), worker_count=2)
+    cluster.submit_job(plans.build_shuffle_plan())
+    executor = cluster.executors["job"]
+    execute_original, executor.execute_task = executor.execute_task, execute_task
+    reader = cluster.run_to_set("stage1")
+    file = reader.assignment.task.exchange_files["rows"][0]
+    (executor.job_directory / file.path).unlink()
+    cluster.fail_attempt(reader, "storage", file.path)
+    assert cluster.run_to_set("stage0").assignment.task.bundle_path == ""
+    assert [command.paths for command in cluster.list_commands(DeleteFiles)] == [(file.bundle_entry.path,)]
+    assert cluster.run_to_commit().recomputed_task_count == 1
 
 
 @pytest.mark.parametrize(("exchange_count", "expected_count"), [(1, 20), (2, 14)])

@@ -290,6 +290,7 @@ class JobRun:
         for running in self._context.pool.list_attempts(self.spec.job_id):
             if running.task is None and running.blocked_paths & lost_paths:
                 stop_attempt(running, self._context)  # On an unhealthy worker, it would delay its task's retry.
+        self._delete_bundles(producers)
         for producer, path in producers.items():
             producer.recomputation_count += 1
             if producer.recomputation_count > self._context.config.max_task_recomputations:
@@ -306,6 +307,12 @@ class JobRun:
         self.storage_failures.record_progress()
         self._context.pool.confirmed_worker_ids.clear()  # A producer may have written to a copy of the storage.
         self.loss_detector.sample_other_files()
+
+    def _delete_bundles(self, producers: Iterable[TaskState]) -> None:
+        """While a read of a bundle's lost chunk is blocked, so is each close of that bundle on the same mount."""
+        files = (task.manifest.result.exchange_file for task in producers if task.manifest)
+        if paths := sorted({file.bundle_entry.path for file in files if file and file.bundle_entry}):
+            self.requests.issue(DeleteFiles(self.spec.job_id, tuple(paths)), self._context.now)
 
     def stop_attempts(self, tasks: Iterable[TaskState]) -> None:
         """Also recalls all queued assignments, which were built from the same outdated state."""

@@ -88,7 +88,7 @@ def build_task(task: TaskState, plan: Plan, config: SchedulerConfig) -> Task:
         choose_prefix_policy(task, config),
         _compute_prefix_share(task),
         (task.spec.part_index, task.spec.part_count) if task.spec.divided_input_index == ROW_PART_INPUT else (0, 1),
-        task_set.name + BUNDLE_SUFFIX if is_bundled(len(task.task_set.tasks), config) else "",
+        task_set.name + BUNDLE_SUFFIX if is_bundled(len(task.task_set.tasks), config) and not task.generation else "",
     )
 
 
