@@ -151,8 +151,8 @@ In the one real run, 33 of 47 duplicates won, against 18 of 57. But fewer tasks 
 ### The full shuffle
 
 On 100 workers, `--buckets 8000 --late-materialization off` now commits exact rows after 153.7 s (430abb9f, one run), with 174 last tasks, no merge level and 53,300 changes.
-It is still slow for a reason that I did not find. Although all 425 files were appended to bundles, the master logged 39,000 first opens, so most readers opened the files. The search for a file's offset
-has a timeout of 3 s, which saturated storage may exceed. And the job was reported as `stalled` several times while those opens waited.
+Although all 425 files were appended to bundles, the master logged 39,000 first opens, and the job was reported as `stalled` several times while they waited.
+[The cause](bugs/bug-large-exchange-files-bypass-bundles.md) was found later, and [a later run](sustained-load.md) took 102.5 s.
 
 ### One machine
 
@@ -183,10 +183,10 @@ The first 33 s should grow little with the input for each machine, except for th
 | Other goals | Goal | Result |
 |---|---|---|
 | Idle slots up to the 90% point | 30% | 55%. The key stages write only 6.7 GB in 22 s, and a wider scan did not remove their tails. |
-| Loss of a quarter of the workers and the driver at the peak | 1.3 times | Not shown at this size, as explained above. One machine with 12 workers gave 1.09 and 1.12. |
+| Loss of a quarter of the workers and the driver at the peak | 1.3 times | Not shown at this size, as explained above. [100 workers](sustained-load.md) gave 0.99, as the ratio of three runs' means. |
 | Changes of a task | 8 | [8 with one small file](metadata-changes.md), and 13 for an output file of three chunks. The whole job made 19 for each task, against 52, with the opens of its inputs. |
-| Space of large intermediate files | Free within two minutes | 61 and 147 s on [one idle machine](cleanup.md#space-of-removed-files). Not measured beside jobs on a cluster. |
-| Mounts that time out | Never | No run lasted the 11 minutes after which mounts release their files, so this is not shown. [Bursts remain possible](bugs/bug-release-bursts.md). |
+| Space of large intermediate files | Free within two minutes | 61 and 147 s on [one idle machine](cleanup.md#space-of-removed-files). Not shown [beside jobs](sustained-load.md), where the disks freed 1.5 GB a second at best. |
+| Mounts that time out | Never | None of 100 did in [14 minutes](sustained-load.md). Not shown for 400. [Bursts remain possible](bugs/bug-release-bursts.md). |
 | Synthetic busy slots, for 100 jobs and for 64,000 slots | 80% | [64% and 62%](idle-slots.md#what-stands-in-the-way) |
 | Synthetic commit of 200 TB | 5 s | [11 s on a loaded machine](submission-round-trips.md#what-stands-in-the-way) |
 
