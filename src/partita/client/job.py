@@ -1,6 +1,7 @@
 """Follows and controls one submitted job. The driver supplies progress; only storage supplies the outcome."""
 
 import logging
+import os
 import shlex
 import threading
 import time
@@ -39,7 +40,7 @@ from partita.storage.job_store import JobStore
 from partita.storage.output_manifest import read_output_manifest
 from partita.storage.posix import PosixStorage
 from partita.storage.reports import read_status
-from partita.storage.reserve import may_block_writes
+from partita.storage.reserve import NO_SPACE_ERRNOS, may_block_writes
 from partita.storage.submission import get_user_name
 
 _logger = logging.getLogger(__name__)
@@ -292,9 +293,10 @@ class JobClient:
         return shlex.join(["partita", command, self.spec.job_id, "--storage", self.storage.directory])
 
     def build_unknown_outcome_error(self, reason: str) -> OutcomeUnknownError:
+        is_full = any(os.strerror(number) in reason for number in NO_SPACE_ERRNOS)
+        remedy = "Free space or raise the quota, then" if is_full else "When storage is reachable,"
         return OutcomeUnknownError(
-            f"the outcome of job {self.spec.job_id} is unknown: {reason}. "
-            f"When storage is reachable, run: {self.format_command('status')}"
+            f"the outcome of job {self.spec.job_id} is unknown: {reason}. {remedy} run: {self.format_command('status')}"
         )
 
     def _confirm_outcome(self, history: JobHistory, deadline: float) -> None:

@@ -56,8 +56,8 @@ def write_reserved_decisions(storage: Storage) -> None:
 
 
 def retry_with_reserved_inodes(storage: Storage, operation: Callable[[], Result]) -> Result:
-    """While operation finds no space, remove one reserved file and repeat it. Another process may take that inode."""
-    names = iter(_INODE_NAMES)
+    """While operation finds no space, remove one reserved file and repeat it. Another process may take its room."""
+    names = iter((*_INODE_NAMES, _SPACE_NAME))  # A quota on bytes counts each link too.
     while True:
         try:
             return operation()
