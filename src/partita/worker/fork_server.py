@@ -24,6 +24,7 @@ from partita.control.thread_starts import retry_dead_threads
 from partita.worker.launcher import REQUEST_BYTES
 from partita.worker.pipe import ExecutorExited, encode_message
 from partita.worker.spill import create_spill_root, get_cache_directory, replace_read_cache, trim_read_cache
+from partita.worker.stop_signal import handle_stop_signal
 
 _CACHE_TRIM_SECONDS = 1.0
 _PR_SET_PDEATHSIG = 1
@@ -90,6 +91,7 @@ class _ForkServer:
                 os._exit(1)
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            handle_stop_signal()
             for other_connection in self._sockets.values():
                 other_connection.close()
             os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
