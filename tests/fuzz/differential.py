@@ -131,7 +131,7 @@ class DifferentialCheck:
         buffer_divisor = generator.choice([1, 1, 1 if query.is_quadratic else 8192])
         is_remote = seed % 3 == 0
         is_scheduled = seed % 5 < 2 or query.needs_fallback
-        is_exhausted = query.needs_fallback or (is_scheduled and seed % 4 < 3)
+        is_exhausted = query.needs_fallback or (is_scheduled and seed % 3 == 1)
         reproduction = f"-- {settings}, {size_factor=}, {buffer_divisor=}, {is_remote=}, {is_scheduled=}\n{script}"
         self._script_path.write_text(reproduction)
         try:

@@ -8,8 +8,8 @@ import duckdb
 from tests.fuzz.case import Query
 
 _KEYS = ("language", "day", "sign", "tags", "age", "id % 211")
-_NUMBERS = ("score", "ratio", "price", "cents", "day", "id")
-_VALUES = (*_NUMBERS, "language", "url", "seen_at", "tags")
+_NUMBERS = ("score", "ratio", "price", "cents", "day", "id", "seen_at", "seen_at::DATE")
+_VALUES = (*_NUMBERS, "language", "url", "tags")
 _FRAMES = (
     "",
     "ORDER BY day, id",

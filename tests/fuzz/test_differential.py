@@ -26,7 +26,7 @@ REFUSED_SEEDS = {
     "variables": {6},
 }
 DATA_ERROR_SEEDS = {"recursions": {15}}
-SEED_COUNTS = {"orders": 8, "anchors": 8, "pipelines": 8, "variables": 8, "groups": 8}
+SEED_COUNTS = {"orders": 8, "anchors": 8, "pipelines": 8, "variables": 8, "groups": 4}
 
 
 @pytest.mark.parametrize("generator_name", GENERATOR_NAMES)

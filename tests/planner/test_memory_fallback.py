@@ -6,9 +6,12 @@ from unittest import mock
 import pytest
 
 from partita.client.request import JobRequest
+from partita.execution import runner
 from partita.model.errors import PermanentTaskError, TaskMemoryError
+from partita.model.memory import FALLBACK_FAILURE_COUNT
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
+from partita.model.task import QueryTask
 from partita.planner.explain import format_plan
 from tests.fuzz.scaling import exhaust_unbounded_state
 from tests.support.command import run_command
@@ -18,7 +21,8 @@ from tests.support.oracle import assert_matches_duckdb, run_in_duckdb
 
 PAGES_SQL = """
 SELECT id, if(id % 5 > 0, 'en', ['de', 'fr', NULL][id % 3 + 1]) AS language, 'page/' || hash(id) % 70 AS url,
-  if(language = 'fr', NULL, (hash(id) % 997)::INT / 7 - 50) AS score, id % 9 AS day
+  if(language = 'fr', NULL, (hash(id) % 997)::INT / 7 - 50) AS score, id % 9 AS day,
+  make_timestamp((score * 1e13)::BIGINT + id) AS seen_at
 FROM range(600) AS t(id)"""
 MEDIAN = "SELECT language, median(score) AS score, count(DISTINCT url) AS url_count FROM pages GROUP BY language"
 RECURSION = """
@@ -45,6 +49,10 @@ def format_script(view_sql, query, output):
         "SELECT language, quantile_cont(score::FLOAT, [0.37, 1]), quantile_disc(url, 0.9) FROM pages GROUP BY ALL",
         "SELECT language, day, quantile_cont(score::DECIMAL(9, 3), 0.37) FILTER (id > 99) FROM pages GROUP BY ALL",
         "SELECT language, mad(score), mode(url ORDER BY id), round(entropy(score), 9) FROM pages GROUP BY ALL",
+        *(
+            f"SELECT language, mad({time}), quantile_cont({time}, 0.37) FROM pages GROUP BY language"
+            for time in ("seen_at::TIMESTAMPTZ", "seen_at::DATE", "seen_at::TIME")
+        ),
         "SELECT id, count(DISTINCT url) OVER w, median(score) OVER w FROM pages WINDOW w AS (PARTITION BY language)",
         "SELECT id, max([url]) OVER (PARTITION BY language ORDER BY day, id ROWS 1 PRECEDING) FROM pages",
         "SELECT id, max(url) OVER w, rank() OVER w, last_value(url) OVER w FROM pages "
@@ -103,6 +111,14 @@ def test_memory_failure_of_another_stage_fails_the_job(view_sql, tmp_path):
     ):
         cluster.run_job(job)
     assert not cluster.observations["CommitFallback"]
+
+
+def test_job_switches_before_it_sorts_the_keys_of_a_hot_group(view_sql, tmp_path):
+    script = format_script(view_sql, MEDIAN, tmp_path / "output")
+    with exhaust_unbounded_state(), mock.patch.object(runner, "_run_task", wraps=runner._run_task) as run_task:
+        InProcessCluster(tmp_path / "storage").run_request(JobRequest(script, JobSettings()))
+    tasks = [call.args[0] for call in run_task.call_args_list if isinstance(call.args[0], QueryTask)]
+    assert max(task.memory_failure_count for task in tasks) == FALLBACK_FAILURE_COUNT - 1
 
 
 def test_sharded_job_over_a_large_input_starts_with_the_partitioned_form(view_sql, tmp_path, monkeypatch):

@@ -27,11 +27,12 @@ from partita.execution.scan.snapshot_task import snapshot_files
 from partita.execution.scan.sparse_fetch import remove_unread_files
 from partita.execution.session import open_session
 from partita.execution.sink.compaction import compact_files
-from partita.execution.stage_query import FALLBACK_FAILURE_COUNT, StageQuery
+from partita.execution.stage_query import StageQuery
 from partita.execution.table.file_updates import update_table_files
 from partita.files.interface import FileReader
 from partita.files.parallel import run_parallel
 from partita.model.errors import IntegrityError, PermanentTaskError, TaskMemoryError
+from partita.model.memory import FALLBACK_FAILURE_COUNT
 from partita.model.plan import FetchInput, KeyRange, Plan, ScanInput, TableUpdate
 from partita.model.task import (
     CheckTask,

@@ -40,6 +40,7 @@ from partita.execution.value_check import check_sample, hash_batches, hash_query
 from partita.ir.quoting import quote_identifier
 from partita.model import thresholds
 from partita.model.ledger import RowSetChecksum
+from partita.model.memory import FALLBACK_FAILURE_COUNT
 from partita.model.plan import (
     ALL_KEYS,
     PART_VARIABLES,
@@ -55,8 +56,6 @@ from partita.model.plan import (
 from partita.model.recursion import ITERATION_SEQUENCE
 from partita.model.task import Remainder
 
-FALLBACK_FAILURE_COUNT = 2
-"""The memory failures from which a task runs Stage.fallback_sql."""
 _SORT_KEY = Column("__partita_sort_key", "BLOB")
 _ROW_NUMBER = "system.main.nextval('result_rows')"  # Above a join or a union, a window would buffer all rows.
 _RETRY_BATCH_DIVISOR = 16

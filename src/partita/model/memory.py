@@ -8,6 +8,8 @@ NOMINAL_TASK_MEMORY_BYTES = 1024 * MIB
 """The tasks of Plan.has_fixed_tasks are sized for this limit, and run as if they had it."""
 MAX_BATCH_REDUCTION_COUNT = 3
 """The largest QueryTask.memory_failure_count."""
+FALLBACK_FAILURE_COUNT = 2
+"""The memory failures from which a task runs Stage.fallback_sql."""
 DUCKDB_VECTOR_ROW_COUNT = 2048
 _DUCKDB_SORT_ROW_COUNT = 122_880
 _INTERPRETER_BYTES = 160 * MIB

@@ -31,6 +31,7 @@ from partita.ir.types import (
     DataType,
     DecimalType,
     ListType,
+    ScalarType,
     is_nested,
 )
 from partita.optimizer.distribution.partitioned_forms import build_group_keys, needs_partitioned_form
@@ -49,6 +50,19 @@ _INTERPOLATION = (
 DuckDB's build fuses a multiplication with the addition. list_inner_product rounds alike, and * and + do not."""
 _STEP_INTERPOLATION = "list_inner_product([{1}::DOUBLE, {2}::DOUBLE - {1}::DOUBLE], [1, {0} - floor({0})])"
 """Its formula for a FLOAT, and for the unscaled value of a DECIMAL."""
+_TIME_INTERPOLATION = "{1} + round(({2} - {1}) * ({0} - floor({0})))::BIGINT"
+"""Its formula for a time in microseconds."""
+_TIME_CONSTRUCTORS: dict[DataType, str] = {
+    ScalarType.DATE: "make_timestamp({0})",
+    ScalarType.TIMESTAMP: "make_timestamp({0})",
+    ScalarType.TIMESTAMPTZ: "make_timestamptz({0})",
+    ScalarType.TIME: "TIME '00:00:00' + to_microseconds({0})",
+}
+"""By the type of the values: an interpolated result from its microseconds."""
+_MICROSECONDS = (
+    "CASE WHEN {0} IS NOT NULL THEN coalesce(epoch_us({0}), "
+    "error('mad and quantile_cont over a large input need finite times. Add FILTER (isfinite(...)).')) END"
+)
 
 
 def rank_global_quantiles(root: Operator, context: PlanContext) -> Operator:
@@ -86,10 +100,11 @@ def is_computable_from_counts(call: AggregateCall) -> bool:
     if value_type != INTERVAL and is_normalized_for_sorting(value_type):
         return False
     if call.name == "mad":
-        return call.type == value_type
+        return call.type == value_type or value_type in _TIME_CONSTRUCTORS
     result_type = _get_element_type(call)
     is_short_decimal = isinstance(result_type, DecimalType) and result_type.precision <= _MAX_SHORT_DECIMAL_PRECISION
-    is_continuous = call.name == "quantile_cont" and (result_type in (DOUBLE, FLOAT) or is_short_decimal)
+    has_formula = result_type in (DOUBLE, FLOAT) or is_short_decimal or value_type in _TIME_CONSTRUCTORS
+    is_continuous = call.name == "quantile_cont" and has_formula
     if call.name in ("quantile", "quantile_disc") or is_continuous:
         quantiles = _list_quantiles(call)
         return bool(quantiles) and not any(is_nested(quantile.type) for quantile in quantiles)
@@ -117,7 +132,8 @@ def _compute_call(
         rows, deviation = _define_deviation(rows, keys, call, context)
         median, median_call = context.copy_attribute(deviation), replace(call, name="median", type=deviation.type)
         medians = _compute_call(rows, keys, median, replace(median_call, arguments=(deviation,)), context)
-        return Project(medians, (*keys, result), {result: build_cast(median, result.type)})
+        template = "{0} - make_timestamp(0)" if result.type == INTERVAL else "{0}"
+        return Project(medians, (*keys, result), {result: build_formula(template, [median], result.type)})
     count_call = AggregateCall("count_star", (), BIGINT)
     count = context.create_attribute("value_count", count_call)
     predicates = (build_null_test(value, is_null=False), *([call.filter] if call.filter else []))
@@ -142,16 +158,25 @@ def _compute_call(
 def _define_deviation(
     rows: Operator, keys: tuple[Attribute, ...], call: AggregateCall, context: PlanContext
 ) -> tuple[Operator, Attribute]:
-    """Adds the distance of each value from the median of its group."""
-    median_call = replace(call, name="median")
+    """Adds the distance of each value from the median of its group. That of a time is counted from the epoch."""
+    value, value_type = call.arguments[0], call.arguments[0].type
+    median_call = replace(
+        call, name="median", type=ScalarType.TIMESTAMP if value_type == ScalarType.DATE else value_type
+    )
     median = context.create_attribute("median", median_call)
     medians, mapping = copy_operator(_compute_call(rows, keys, median, median_call, context), context)
-    value_type = call.type
     if isinstance(value_type, DecimalType):
         value_type = replace(value_type, precision=min(value_type.precision + 1, _MAX_DECIMAL_PRECISION))
-    operands = [build_cast(operand, value_type) for operand in (call.arguments[0], mapping[median])]
+    if call.type == INTERVAL:
+        times = [build_formula(_MICROSECONDS, [operand], BIGINT) for operand in (value, mapping[median])]
+        deviation = build_formula("make_timestamp(abs({0} - {1}))", times, ScalarType.TIMESTAMP)
+    else:
+        numbers = [build_cast(operand, value_type) for operand in (value, mapping[median])]
+        deviation = build_formula("abs({0} - {1})", numbers, value_type)
+    if call.filter:  # Another row's deviation might fail.
+        deviation = build_formula("CASE WHEN {0} THEN {1} END", [call.filter, deviation], deviation.type)
     join = Join(rows, medians, "inner", keys=build_group_keys(keys, mapping))
-    return context.define_attribute(join, "deviation", build_formula("abs({0} - {1})", operands, value_type))
+    return context.define_attribute(join, "deviation", deviation)
 
 
 def _compute_entropy(
@@ -221,6 +246,10 @@ def _build_quantile(call: AggregateCall, quantile: Expression, values: _RankedVa
         unscaled = [build_formula(f"{{0}}::DECIMAL(38, {scale}) * {10**scale}", [item], BIGINT) for item in bounds]
         step = build_formula(f"trunc({_STEP_INTERPOLATION})", [index, *unscaled], HUGEINT)
         step = build_formula(f"{{0}} * '1e-{scale}'::DECIMAL(19, {scale})", [step], result_type)
+    elif constructor := _TIME_CONSTRUCTORS.get(bounds[0].type):
+        times = [build_formula(_MICROSECONDS, [item], BIGINT) for item in bounds]
+        step = build_formula(constructor, [build_formula(_TIME_INTERPOLATION, [index, *times], BIGINT)], result_type)
+        step = build_formula("CASE WHEN {0} = {1} THEN {0} ELSE {2} END", [*bounds, step], result_type)
     else:
         step = build_formula(_STEP_INTERPOLATION, [index, *bounds], result_type)
     return build_formula("CASE WHEN {0} = floor({0}) THEN {1} ELSE {2} END", [index, bounds[0], step], result_type)

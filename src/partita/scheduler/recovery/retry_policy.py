@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from partita.model.assignment import AttemptFailure
-from partita.model.memory import MAX_BATCH_REDUCTION_COUNT
+from partita.model.memory import FALLBACK_FAILURE_COUNT, MAX_BATCH_REDUCTION_COUNT
 from partita.model.plan import Plan
 from partita.scheduler.config import SchedulerConfig, compute_backoff_seconds
 from partita.scheduler.context import SchedulerContext
@@ -169,12 +169,16 @@ def handle_memory_failure(
             f"task {task.task_id} ran out of memory with all {slot_count} slots of a worker: {message}. A job with "
             "--shards cannot split it. Start workers with a larger --task-memory, or write the shards in a second job."
         )
-    if task_set.kind == "query" and task.memory_failure_count < MAX_BATCH_REDUCTION_COUNT:
-        task.memory_failure_count += 1
-        return Retry()
-    has_fallback = plan.fallback is not None and plan.fallback.bounds_state
-    if has_fallback and task_set.kind == "query" and plan.stages[task_set.plan_index].has_unbounded_state:
-        return UseFallback(f"task {task.task_id} ({task_set.description}) did not fit on a worker: {message}")
+    if task_set.kind == "query":
+        stage = plan.stages[task_set.plan_index]
+        can_switch = stage.has_unbounded_state and plan.fallback is not None and plan.fallback.bounds_state
+        # Stage.fallback_sql would sort all rows of a hot key on local disk, and then need as much state.
+        max_count = FALLBACK_FAILURE_COUNT - 1 if can_switch and stage.fallback_sql else MAX_BATCH_REDUCTION_COUNT
+        if task.memory_failure_count < max_count:
+            task.memory_failure_count += 1
+            return Retry()
+        if can_switch:
+            return UseFallback(f"task {task.task_id} ({task_set.description}) did not fit on a worker: {message}")
     return Fail(
         f"task {task.task_id} ran out of memory with all {slot_count} slots of a worker, and splitting it does not "
         f"help: {message}. A single value, such as the list or string_agg of a hot key, must fit in memory several "
