@@ -40,7 +40,7 @@ cores of a busy machine, with equal outputs:
 
 ## Not covered
 
-Delta tables have no fallback. An overestimate causes no switch. The second plan does not use the measured size, so a job
+A [later change](memory-fallback.md) also switches for lack of memory. Delta tables do not switch by size. An overestimate causes no switch. The second plan does not use the measured size, so a job
 that keeps half of its rows gets the plan for all of them.
 
 ## Rules and limits

@@ -114,7 +114,7 @@ The details behind [exchange.md](../docs/internals/exchange.md), for format vers
 
 ### Limits
 
-A task that still runs out of memory is [split or given more](../docs/internals/scheduling.md). These must fit in memory:
+A task that still runs out of memory is [split or given more](../docs/internals/scheduling.md). Before the [memory fallback](memory-fallback.md), these had to fit in memory:
 
 - One value, such as a group's `list` or `string_agg`. The error states its size if the divided SQL has computed it.
 - The rows of one key that is large on both sides of a join, without their wide values.

@@ -13,4 +13,4 @@ median without `GROUP BY` over those rows, while twice as many committed, and `c
 an index of the partition: 10 million rows failed under a limit of 100 MB, and passed without it. Where peers cannot matter, the tie-breaking
 keys now extend the window's order instead.
 
-**Test.** `tests/planner/test_memory_fallback.py`, and the fuzzer's `groups` generator.
+**Test.** `tests/planner/test_memory_fallback.py`, `tests/execution/test_memory_limits.py`, and the fuzzer's `groups` generator.

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 from unittest import mock
 
 import pyarrow as pa
@@ -77,12 +78,36 @@ def test_aggregate_groups_references_to_wide_keys(query, tmp_path):
     assert assert_matches_duckdb(script, tmp_path / "output") > 1
 
 
-def test_filter_of_many_terms_fits_in_memory_and_keeps_its_guards(tmp_path):
+@pytest.mark.parametrize(("term_count", "last_term"), [(1000, "id > 9"), (70, "code::INT > 9")])
+def test_filter_of_many_terms_fits_in_memory_and_keeps_its_guards(term_count, last_term, tmp_path):
     rows = "SELECT range AS id, md5(id::VARCHAR) AS text, if(id % 9 > 0, id::VARCHAR, 'x') AS code FROM range(2000)"
     run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet'")
-    terms = " AND ".join(f"text NOT LIKE '%{index:04x}%'" for index in range(1000))
-    query = f"FROM '{tmp_path}/pages.parquet' WHERE code <> 'x' AND nullif(id % 5, 0) < 4 AND {terms} AND code::INT > 9"
+    terms = " AND ".join(f"text NOT LIKE '%{index:04x}%'" for index in range(term_count))
+    query = f"FROM '{tmp_path}/pages.parquet' WHERE code <> 'x' AND nullif(id, 17) < 1300 AND {terms} AND {last_term}"
     assert 500 < check_command(query, tmp_path, "400MB") < 1200
+
+
+@pytest.mark.parametrize(
+    ("call", "frame", "needs_index"),
+    [
+        ("first_value(score)", "ORDER BY day DESC", False),
+        ("last_value(score IGNORE NULLS)", "", False),
+        ("nth_value(score, 3)", "ORDER BY day RANGE BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING", False),
+        ("first_value(score IGNORE NULLS)", "ORDER BY day", True),
+        ("last_value(score)", "ORDER BY day", True),
+    ],
+)
+def test_value_window_has_no_index_unless_peers_matter(call, frame, needs_index, tmp_path):
+    """DuckDB cannot spill the index of a function with its own ORDER BY. Ties follow the order of the input."""
+    rows = "SELECT range AS id, id % 2 AS host, id % 5 AS day, if(id % 3 > 0, id, NULL) AS score FROM range(60)"
+    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet'")
+    query = f"SELECT id, {{}} OVER (PARTITION BY host {frame}) AS value FROM '{tmp_path}/pages.parquet'"
+    script = f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)"
+    sql = run_script(script.format(call)).plan.stages[-1].sql
+    assert bool(re.search(r'_value"\([^()]*ORDER BY', sql)) == needs_index
+    order = ", ".join([*re.findall(r"day(?: DESC)?", frame), "id"])
+    ordered_call = re.sub(r"( IGNORE NULLS)?\)", rf" ORDER BY {order}\1)", call)
+    assert assert_matches_duckdb(script.format(ordered_call), tmp_path / "output") == 60
 
 
 @pytest.mark.parametrize(
