@@ -15,3 +15,6 @@
 an unused method (`tests/known_issues/test_unreached_imports.py`).
 
 **Test.** `test_reuse_ends_for_the_imports_that_a_call_can_reach`.
+
+**`__import__('json', globals(), locals())`** also ended reuse, because the two calls counted as part of a computed name. They are now skipped
+unless the level is positive (`test_reuse_ends_for_the_imports_that_a_call_can_reach`).

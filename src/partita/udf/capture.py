@@ -26,7 +26,7 @@ from partita.udf.deferred_imports import DeferredImports, find_deferred_imports
 from partita.udf.dependencies import Dependencies, hash_source, list_modules_in_pickles
 from partita.udf.fresh_process import CACHE_SUBJECT, Comparison, OpenedFiles
 from partita.udf.library_changes import Baseline, LibraryChanges, find_changes, is_cache_name
-from partita.udf.library_digests import LibraryDigests, hash_loaded_modules, list_compared_modules
+from partita.udf.library_digests import LibraryDigests, hash_leaves, hash_loaded_modules, list_compared_modules
 from partita.udf.modules import get_importable_name, is_library_module, list_loaded_modules
 from partita.udf.native_files import hash_environment, hash_file
 from partita.udf.native_settings import (
@@ -142,6 +142,8 @@ def _capture_code(
             program.add_modules(list_compared_modules(compared_names))
             baseline.configured = hashing.result() if has_modules else baseline.configured
             pristine_import.result()
+        if keys := baseline.list_reassigned_keys():
+            baseline.configured_leaves = _call_step(process, "reading its packages", hash_leaves, keys)
         baseline.package_names |= fresh.package_names | dependencies.list_packages()
         _store_entry(_baselines, state_digest, baseline)
     package_names: set[str] | None = None

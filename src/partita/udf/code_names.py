@@ -102,6 +102,8 @@ def _read_imported_names(instructions: list[dis.Instruction], variables: Mapping
     end = next((index for index in calls if _get_start(instructions[index]) <= _get_start(instructions[0])), 0)
     if not (arguments := instructions[1 : end and end - (instructions[end].opname == "CALL_KW")]):
         return ["*"]
+    if instructions[0].argval == "__import__":
+        arguments = arguments[:1] + _remove_namespace_calls(arguments[1:])
     text = read_text(arguments[0])
     if not text or not all(_CONSTANT_ARGUMENT_PATTERN.fullmatch(item.opname) for item in arguments[1:]):
         text = re.split("[{%]", text)[0] + "*"  # It may be a format.
@@ -113,6 +115,17 @@ def _read_imported_names(instructions: list[dis.Instruction], variables: Mapping
     constants = (item.argval if type(item.argval) is tuple else [item.argval] for item in arguments[1:])
     members = (member for items in constants for member in items if type(member) is str and member.isidentifier())
     return [text, *(f"{text}.{member}" for member in members)]
+
+
+def _remove_namespace_calls(arguments: list[dis.Instruction]) -> list[dis.Instruction]:
+    """Removes globals() and locals(), which __import__ ignores unless its level is positive."""
+    if any(item.opname.startswith("LOAD_") and isinstance(item.argval, int) and item.argval for item in arguments):
+        return arguments
+    indexes: set[int] = set()
+    for index, (item, following) in enumerate(itertools.pairwise(arguments)):
+        is_namespace = item.opname in ("LOAD_GLOBAL", "LOAD_NAME") and item.argval in ("globals", "locals")
+        indexes.update((index, index + 1) if is_namespace and following.opname == "CALL" else ())
+    return [item for index, item in enumerate(arguments) if index not in indexes]
 
 
 def _get_start(item: dis.Instruction) -> tuple[int, int]:

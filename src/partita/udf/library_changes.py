@@ -18,6 +18,7 @@ from partita.udf.child_process import ChildProcess
 from partita.udf.classes import CACHE_WRAPPER_TYPE
 from partita.udf.code_names import has_result, list_parameters, list_paths
 from partita.udf.library_digests import (
+    ADDRESS_PATH,
     UNRESOLVED,
     Leaves,
     LibraryDigests,
@@ -79,8 +80,16 @@ class Baseline:
     """Without the program's local modules."""
     configured: LibraryDigests = field(default_factory=LibraryDigests)
     """Of the modules that are loaded after the import of the function's local modules."""
+    configured_leaves: dict[VariableKey, Leaves] = field(default_factory=dict)
+    """Of list_reassigned_keys, in the process that has imported the local modules."""
     program_leaves: dict[VariableKey, tuple[int | None, Leaves]] = field(default_factory=dict)
     """Of the program's variables, each with the digest that the variable had when they were computed."""
+
+    def list_reassigned_keys(self) -> list[VariableKey]:
+        """Returns the variables that exist in both configured and pristine, with different digests."""
+        modules = self.configured.modules, self.pristine.modules
+        keys = (key for key in _list_differences(*modules) if not _is_result(key))
+        return sorted(key for key in keys if all(_get_digest(digests, key) is not None for digests in modules))
 
     def hash_program_leaves(self, program: LibraryDigests, keys: Iterable[VariableKey]) -> dict[VariableKey, Leaves]:
         digests = {key: _get_digest(program.modules, key) for key in keys}
@@ -148,6 +157,9 @@ def find_changes(
     results = _inspect_in_controls(baseline.root_names, changed_keys | configured_keys, _CONTROL_SEEDS)
     controls = {key: [leaves for leaves, _ in items] for key, items in results.items()}
     configured_keys = {key for key in configured_keys if not _has_unstable_value(controls[key])}
+    configured_keys -= {
+        key for key in configured_keys if _differs_in_addresses(baseline.configured_leaves.get(key), controls[key])
+    }
     set_keys = (key for key in changed_keys - configured_keys if _get_digest(fresh, key) != hash_value(None))
     leaves = baseline.hash_program_leaves(program, set_keys)
     reordered_keys = [key for key in leaves if _differs_in_stable_order(leaves[key], controls[key])]
@@ -289,6 +301,11 @@ def _list_unequal_paths(first: Leaves, *others: Leaves) -> set[int]:
 
 def _differs_in_stable_order(leaves: Leaves, controls: Sequence[Leaves]) -> bool:
     return not _list_unequal_paths(*controls) and max(_list_unequal_paths(leaves, controls[0]), default=0) < 0
+
+
+def _differs_in_addresses(leaves: Leaves | None, controls: Sequence[Leaves]) -> bool:
+    """Whether nothing else differs from the first control, which has the same hash seed as the process of leaves."""
+    return leaves is not None and _list_unequal_paths(leaves, controls[0]) == {ADDRESS_PATH}
 
 
 def _has_unstable_value(controls: Sequence[Leaves]) -> bool:

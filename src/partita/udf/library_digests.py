@@ -51,7 +51,9 @@ from partita.udf.variables import (
 )
 
 Leaves = dict[int, int]
-"""The digests of the parts of one variable, by the digest of their path. An order or address has a negative key."""
+"""The digests of the parts of one variable, by the digest of their path. An order has a negative key."""
+ADDRESS_PATH = -(1 << 65)
+"""The key of the digest of all addresses in a variable, which its other leaves omit. No path has this value."""
 
 _Tables = dict[int, tuple[int, object]]
 """The digests of large containers by their id, each with the container."""
@@ -197,8 +199,8 @@ def hash_leaves(keys: Iterable[VariableKey]) -> dict[VariableKey, Leaves]:
     """Tells which parts of a variable differ. An address, or the order of a container or text, is a part of its own."""
     leaves, process_ids, labels = dict[VariableKey, Leaves](), map_process_objects().keys(), _Labels()
     keys, memo = list(keys), dict[int, tuple[Leaves, object]]()
-    addresses = set(map(id, gc.get_objects())) if keys else set()
-    hash_text = functools.cache(lambda text: _hash_parts(sorted(_ADDRESS_PATTERN.sub("", text))))
+    addresses = _list_addresses() if keys else set()
+    hash_text = functools.cache(lambda text: _hash_parts(sorted(text)))
     for key in keys:
         leaves[key] = {}
         with suppress(Exception, SystemExit):  # The variable may be absent, and an import may raise anything.
@@ -211,12 +213,20 @@ def hash_leaves(keys: Iterable[VariableKey]) -> dict[VariableKey, Leaves]:
                 parts = defaultdict[int, int](int)
                 for path, value in literals:
                     is_address = type(value) is int and (value in addresses or value in objects)
-                    content = ["address"] if is_address else value
-                    parts[path] += hash_text(value) if type(value) is str else _hash_parts(content)
-                    parts[~path] = _hash_parts([parts[~path], value])
+                    content: Any = ["address"] if is_address else value
+                    content = _ADDRESS_PATTERN.sub("", value) if type(value) is str else content
+                    parts[path] += hash_text(content) if type(value) is str else _hash_parts(content)
+                    parts[~path] = _hash_parts([parts[~path], content])
+                    if is_address or (type(value) is str and content != value):
+                        parts[ADDRESS_PATH] += _hash_parts(value)
                 memo[id(root)] = dict(parts), root
             leaves[key] = memo[id(root)][0]
     return leaves
+
+
+def _list_addresses() -> set[int]:
+    gc.unfreeze()  # get_objects omits the objects that the command has frozen during its start.
+    return set(map(id, gc.get_objects()))
 
 
 def _list_literals(

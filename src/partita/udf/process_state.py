@@ -8,7 +8,7 @@ from typing import Any
 
 _RESOURCE_MODULES = (
     *("subprocess", "multiprocessing", "concurrent", "asyncio", "_asyncio", "logging"),
-    *("tqdm", "joblib.externals.loky", "threadpoolctl"),
+    *("loguru", "tqdm", "joblib.externals.loky", "threadpoolctl"),
 )
 _RESOURCE_CLASSES = {
     *(

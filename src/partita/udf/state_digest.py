@@ -242,6 +242,8 @@ class _Traversal:
     def _find_name(self, value: Any) -> str | None:
         """Returns None unless a worker obtains value by its name."""
         if key := self._hasher.process_keys.get(id(value)):
+            if self._hasher.is_library_module(key.module_name):
+                self._references.module_names.add(key.module_name)
             return str(key)
         if key := self._hasher.find_key(value):
             self._result.keys.add(key)
@@ -431,6 +433,8 @@ class _Traversal:
             storage = value.cpu()  # Its pickle would hold its address.
             content = (ctypes.c_char * storage.nbytes()).from_address(storage.data_ptr())
             return [str(value.device), xxhash.xxh3_128_hexdigest(content)]
+        if (cls.__module__, cls.__name__) == ("ahocorasick", "Automaton") and (parts := _describe_automaton(value)):
+            return parts
         return self._list_reduction_parts(value)
 
     def _list_reduction_parts(self, value: Any) -> list[object]:
@@ -540,6 +544,13 @@ def _describe_database(connection: Any) -> list[object]:
         return [connection.total_changes, *map(tuple, connection.execute("SELECT * FROM pragma_database_list"))]
     except connection.Error:
         return []
+
+
+def _describe_automaton(automaton: Any) -> list[object]:
+    """Its pickle holds uninitialized padding. Returns nothing if it is empty, or its keys are not text."""
+    settings = automaton.__reduce__()[1][1:-1]  # Without the nodes and the values.
+    has_text_keys = sys.modules["ahocorasick"].KEY_STRING in settings[2:3]
+    return [settings, tuple(automaton.keys()), tuple(automaton.values())] if has_text_keys else []
 
 
 def _is_salted_hash_method(code: types.CodeType) -> bool:

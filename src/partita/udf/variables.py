@@ -68,12 +68,13 @@ _PROCESS_KEYS = (
     *(VariableKey("sys", name) for name in ("stdin", "stdout", "stderr", "modules")),
     VariableKey("random", "_inst"),
     VariableKey("numpy.random.mtrand", "_rand"),
+    *(VariableKey("loguru", name) for name in ("logger", "logger._core")),  # Each result of bind shares the latter.
 )
 
 
 def map_process_objects() -> dict[int, VariableKey]:
     """Returns, by id, the objects of which each process uses its own: they are neither stored nor compared."""
-    values = {key: getattr(sys.modules.get(key.module_name), key.qualified_name, None) for key in _PROCESS_KEYS}
+    values = list_variables((), (key for key in _PROCESS_KEYS if key.module_name in sys.modules))
     return {id(value): key for key, value in values.items() if value is not None}
 
 

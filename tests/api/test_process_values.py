@@ -1,0 +1,97 @@
+"""What differs between the processes of an unchanged program is no part of a function's identity."""
+
+import pytest
+
+from tests.support.stored_functions import evaluate_on_worker, run_python, write_files
+
+ADDRESS_PACKAGE = """
+import os
+NAMES = {id(os.getenv): "getenv", id(os.makedirs): "makedirs"}
+LABELS, ORDER = [repr(os.getenv)], "ab"
+def get(name): return globals()[name]
+"""
+LOGURU_PACKAGE = """
+import os
+class Core:
+    def __init__(self): self.created_at, self.sinks = os.urandom(8), []
+class Logger:
+    def __init__(self, core, extra): self._core, self._extra = core, extra
+    def add(self, path): self._core.sinks.append(open(path, "a"))
+    def bind(self, **extra): return Logger(self._core, extra)
+    def debug(self, text): return text
+logger = Logger(Core(), {})
+"""
+AUTOMATON_PACKAGE = """
+import os
+KEY_STRING = 100
+class Automaton:
+    def __init__(self, nodes, kind, store, key_type, count, length, values):
+        self._words, self._kind = dict(zip(nodes[0][8:].decode().split(), values)), kind
+    def keys(self): return self._words.keys()
+    def values(self): return self._words.values()
+    def __reduce__(self):
+        nodes = [os.urandom(8) + " ".join(self._words).encode()]
+        return Automaton, (nodes, self._kind, 30, KEY_STRING, len(self._words), 2, list(self.values()))
+def build(words, values, kind=2): return Automaton([bytes(8) + words], kind, 30, KEY_STRING, 0, 0, values)
+"""
+FILES = {
+    "site-packages/package.py": ADDRESS_PACKAGE,
+    "site-packages/loguru.py": LOGURU_PACKAGE,
+    "site-packages/ahocorasick.py": AUTOMATON_PACKAGE,
+}
+
+
+def compute_identity(directory, module, statements="", function="rules.get", **environment):
+    write_files(directory, FILES | {"rules.py": module})
+    program = f"""
+import gc, sys; sys.path.append('site-packages')
+from partita.udf.capture import capture_code
+gc.freeze()
+import rules
+{statements}
+print(capture_code({function}).digest)
+"""
+    return run_python("-c", program, cwd=directory, env={"PYTHONHASHSEED": "random"} | environment)
+
+
+def test_addresses_in_a_package_leave_the_identity_unchanged(tmp_path):
+    module = "import package\ndef get(): return package.get"
+    identity = compute_identity(tmp_path, module)
+    assert compute_identity(tmp_path, module) == identity
+    assert compute_identity(tmp_path, module, "rules.package.get('LABELS').append('a')") != identity
+
+
+def test_reordered_text_is_not_taken_for_an_address(tmp_path):
+    module = "import os, package\nvars(package)['ORDER'] = os.environ['ORDER']\ndef get(): return package.get"
+    assert compute_identity(tmp_path, module, ORDER="ba") != compute_identity(tmp_path, module, ORDER="ab")
+
+
+@pytest.mark.parametrize(
+    ("module", "statements", "expected"),
+    [
+        ("", "NAMES.update(dict.fromkeys(NAMES, 'a'))", "['a', 'a']"),
+        ("NAMES[0] = 'a'", "", "['getenv', 'makedirs', 'a']"),
+        ("NAMES[0] = 'a'", "del NAMES[0]", "['getenv', 'makedirs']"),
+    ],
+)
+def test_change_beside_addresses_reaches_the_worker(tmp_path, module, statements, expected):
+    files = FILES | {"rules.py": f"import package\nNAMES = package.NAMES\n{module}\ndel NAMES"}
+    definitions = f"import rules\nNAMES = rules.package.get('NAMES')\n{statements}"
+    function = "lambda: list(rules.package.get('NAMES').values())"
+    assert evaluate_on_worker(tmp_path, files, definitions, function) == expected
+
+
+def test_each_process_has_its_own_loguru_logger(tmp_path):
+    module = f"from loguru import logger\nlogger.add({str(tmp_path / 'job.log')!r})\nbound = logger.bind(step=1)\n"
+    module += "def get(): return logger.debug('a') + bound.debug('b')"
+    assert compute_identity(tmp_path, module) == compute_identity(tmp_path, module)
+    assert evaluate_on_worker(tmp_path, FILES | {"rules.py": module}, "import rules", "rules.get") == "'ab'"
+
+
+def test_automaton_is_identified_by_its_content(tmp_path):
+    identities = [
+        compute_identity(tmp_path, "import ahocorasick", f"words = rules.ahocorasick.build({items})", "lambda: words")
+        for items in ("b'ab', [1]", "b'ab', [1]", "b'ac', [1]", "b'ab', [2]", "b'ab', [1], 1")
+    ]
+    assert identities[0] == identities[1]
+    assert len(set(identities)) == 4
