@@ -557,3 +557,11 @@ def test_arrow_function_does_not_receive_a_time_without_its_offset(session):
     session.create_function("identity", lambda times: times, ["TIMETZ"], "TIMETZ", kind="arrow")
     with pytest.raises(partita.JobFailedError, match=r"cannot receive the value 12:00:00\+05"):
         session.sql("SELECT identity(('12:00:0' || range || '+05')::TIMETZ) FROM range(1)").to_arrow()
+
+
+def test_map_batches_may_build_a_result_from_no_rows(session):
+    def keep_rows(batch):
+        return pa.Table.from_pylist([row for row in batch.to_pylist() if row["id"] < 3])
+
+    rows = session.sql("SELECT range AS id FROM range(5000)").map_batches(keep_rows)
+    assert sorted(rows.to_arrow()["id"].to_pylist()) == [0, 1, 2]

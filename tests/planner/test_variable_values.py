@@ -14,6 +14,7 @@ from partita.model.errors import UnsupportedQueryError, UsageError
 from partita.model.settings import JobSettings
 from partita.planner.planner import plan_job
 from tests.support.inline import run_script
+from tests.support.oracle import assert_matches_duckdb
 
 
 @pytest.mark.parametrize("value", ["a\u3000b\u00a0'\ufeff", "docs\\new\\", "\\'\u2003"])
@@ -53,18 +54,24 @@ def test_unicode_space_is_refused_beside_a_name_with_a_dollar_sign():
             "CREATE MACRO a() AS 1; CREATE MACRO b() AS a(); CREATE OR REPLACE MACRO a() AS (FROM 'PATH')",
             "b()",
         ),
-        (
-            "CREATE MACRO a() AS 1; CREATE MACRO b() AS a();"
-            "CREATE OR REPLACE MACRO a() AS (SELECT size FROM read_blob('PATH'))",
-            "b()",
-        ),
+        ("CREATE VIEW v AS FROM 'PATH'", "(SELECT max(a.id + b.id) FROM v a, 'PATH' b)"),
+        ("CREATE VIEW v AS FROM 'PATH'; SET VARIABLE m = (FROM v)", "getvariable('m') + 1"),
     ],
 )
-def test_variable_over_a_definition_that_reads_files_is_refused(tmp_path, definitions, value):
+def test_job_computes_a_variable_over_a_definition_that_reads_files(tmp_path, definitions, value):
     pq.write_table(pa.table({"id": [7]}), path := tmp_path / "input.parquet")
-    text = f"{definitions}; SET VARIABLE n = {value}; COPY (SELECT getvariable('n')) TO '{tmp_path}/output.parquet'"
+    setup = f"{definitions}; SET VARIABLE n = {value};".replace("PATH", str(path))
+    run_script(text := f"{setup} COPY (SELECT getvariable('n') AS n) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert assert_matches_duckdb(text, tmp_path / "output") == 1
+
+
+def test_variable_over_a_macro_that_calls_read_blob_is_refused(tmp_path):
+    (path := tmp_path / "input.bin").write_bytes(b"content")
+    text = f"""CREATE MACRO a() AS 1; CREATE MACRO b() AS a();
+        CREATE OR REPLACE MACRO a() AS (SELECT size FROM read_blob('{path}'));
+        SET VARIABLE n = b(); COPY (SELECT getvariable('n')) TO '{tmp_path}/output.parquet'"""
     with pytest.raises(UnsupportedQueryError, match="SET VARIABLE from a view or a macro"):
-        plan_job(parse_script(text.replace("PATH", str(path))), JobSettings())
+        plan_job(parse_script(text), JobSettings())
 
 
 @pytest.mark.parametrize("body", ["lower(query)", "(SELECT lower(query))"])

@@ -48,7 +48,7 @@ from partita.duckdb_adapter.plan_scans import find_plan_scans
 from partita.duckdb_adapter.reader_calls import ReaderCall
 from partita.duckdb_adapter.reader_options import PATH_FUNCTION_NAMES
 from partita.duckdb_adapter.readers import SOURCE_TABLE_PREFIX
-from partita.duckdb_adapter.references import list_nested_references
+from partita.duckdb_adapter.references import References, list_nested_references
 from partita.duckdb_adapter.script import Script, SetupStatement, format_redefinition
 from partita.duckdb_adapter.session_settings import capture_settings, copy_settings, is_semantic_setting
 from partita.duckdb_adapter.tokens import tokenize
@@ -140,7 +140,7 @@ class _ScriptBinder:
         self._table_queries: list[BoundQuery] = []
         self._queries: list[BoundQuery] = []
         self._usages: dict[int, FieldUsage] = {}
-        self._has_tables = bool(list_defined_names(script.setup_statements, "table"))
+        self._has_table_queries = bool(list_defined_names(script.setup_statements, "table"))
         self._script_names = _list_script_names(self._script)
 
     def bind_statements(self, handle_paths: PathHandler) -> BoundScript:
@@ -222,7 +222,7 @@ class _ScriptBinder:
                     apply_time_zone(self._binder.connection, self._script.functions)
 
     def _set_variable(self, statement: SetupStatement, handle_paths: PathHandler) -> None:
-        """The client evaluates the value, unless DuckDB's binder finds a table or a variable of the job in it."""
+        """The client evaluates the value, unless it reads a table, a view over files or a variable of the job."""
         references = self._dependencies.list_references([statement], self._names.definitions)
         query, sql = "", statement.sql
         if references[0].has_from:
@@ -232,7 +232,8 @@ class _ScriptBinder:
             query = replacer.replace_readers(f"SELECT {statement.body}")
             sql = f"SET VARIABLE {quote_identifier(statement.name)} = ({query}\n)"
         self._variables.check_resolved(sql, references)
-        if (self._has_tables or any(item.has_from for item in references)) and self._needs_job(statement, sql):
+        may_scan = self._has_table_queries or any(item.has_from for item in references)
+        if may_scan and self._needs_job(statement, sql, references[1:]):
             self._set_table_variable(statement)
             return
         macro_names = list_defined_names(self._names.definitions, "macro")
@@ -258,18 +259,21 @@ class _ScriptBinder:
     def _record_paths(self, call: ReaderCall) -> Sequence[str]:
         return self._sources.record_paths(self._path_origins.mark_explicit_paths(call, self._names.definitions))
 
-    def _needs_job(self, statement: SetupStatement, sql: str) -> bool:
-        """sql is statement with replaced readers."""
+    def _needs_job(self, statement: SetupStatement, sql: str, definitions: Sequence[References]) -> bool:
+        """sql is statement with replaced readers. definitions describe the views and macros that it may use."""
         try:
             scans = find_plan_scans(sql, self._binder, self._variables.format_disabling_statement())
         except PlanningError:
-            if not self._has_tables:
+            if not self._has_table_queries:
                 raise
             return True  # An error that a variable of the job has not caused recurs in _set_table_variable.
         check_variable_scans(statement, scans)
+        if scans.table_names and any(may_read_files(item, self._names.replacer.view_names) for item in definitions):
+            return True
         return not all(name.startswith(f"memory.main.{SOURCE_TABLE_PREFIX}") for name in scans.table_names)
 
     def _set_table_variable(self, statement: SetupStatement) -> None:
+        self._has_table_queries = True
         with _name_statement(statement.label):
             query = self._names.replacer.replace_readers(f"SELECT {statement.body}")
             query_index = self._bind_table_query(statement, query)
@@ -286,7 +290,7 @@ class _ScriptBinder:
 
     def _bind_outputs(self, statement_count: int) -> None:
         outputs = self._list_pending_outputs(statement_count)
-        labels = [f"COPY (line {output.line_number})" if self._has_tables else "" for output in outputs]
+        labels = [f"COPY (line {output.line_number})" if self._has_table_queries else "" for output in outputs]
         with _name_statement(" or ".join(filter(None, labels))):
             outputs = [msgspec.structs.replace(o, query=self._names.replacer.replace_readers(o.query)) for o in outputs]
             self._queries += self._bind_queries(outputs, labels) if outputs else []

@@ -209,6 +209,8 @@ def convert_table(result: Any, schema: Any, converters: Sequence["ResultConverte
     else:
         table = pa.table(result)
         names, columns = table.schema.names, table.columns
+    if not names and not (hasattr(result, "__len__") and len(result)):  # Built from an empty list of rows.
+        return schema.empty_table()
     if names != schema.names:
         raise ValueError(f"the function returned columns {names}, expected {schema.names}")
     arrays = [
