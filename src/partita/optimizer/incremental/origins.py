@@ -19,6 +19,7 @@ from partita.ir.expressions import (
 )
 from partita.ir.positions import add_scan_position, add_virtual_column
 from partita.ir.sharing import read_shared_attribute, rename_shared_attributes
+from partita.ir.stack import call_with_free_stack
 from partita.ir.types import UBIGINT, ScalarType, contains_type, get_fixed_width
 from partita.ir.uniqueness import is_lookup_join, is_unique
 from partita.model.plan import ROW_GROUP_ID_COLUMN
@@ -169,7 +170,9 @@ class _Tracer:
     def _trace_shared_scan(self, scan: op.SharedScan) -> _Traced:
         shared_id, shared = scan.shared_id, self.context.shared
         if shared_id not in self.shared_origins:
-            shared[shared_id], self.shared_origins[shared_id] = self.trace_operator(shared[shared_id])
+            shared[shared_id], self.shared_origins[shared_id] = call_with_free_stack(
+                self.trace_operator, shared[shared_id]
+            )
         origins = []
         for origin in self.shared_origins[shared_id]:
             names = {}
