@@ -30,6 +30,7 @@ from partita.ir.expressions import (
 )
 from partita.ir.recursion import Iteration, RecursiveCte, RecursiveScan
 from partita.ir.sharing import isolate_shared_subplans, list_open_recursion_ids, replace_in_plan, walk_plan
+from partita.ir.stack import call_with_free_stack
 from partita.ir.statements import label_operators
 from partita.ir.types import INTEGER, ListType
 from partita.model.errors import UnsupportedQueryError
@@ -71,7 +72,8 @@ def _has_small_inputs(root: op.Operator, context: PlanContext) -> bool:
             # A step may return few rows, and still need all of a large input in each iteration.
             is_step = inputs and list_open_recursion_ids(operator, context)
             is_bounded = not is_step and not isinstance(operator, RecursiveCte) and is_provably_small(operator, context)
-            results[operator] = is_bounded or (bool(inputs) and all(map(is_small, inputs)))
+            are_inputs_small = (call_with_free_stack(is_small, item) for item in inputs)
+            results[operator] = is_bounded or (bool(inputs) and all(are_inputs_small))
         return results[operator]
 
     return is_small(root)
