@@ -16,3 +16,11 @@ An audit hook therefore fails only a relative read or listing by the program's o
 **Rejected.** `sys.argv` in every identity: a module that parses it only under `__main__` would lose its cache each night. Rewriting mirrored paths in objects cannot reach closures and native state.
 
 **Tests.** `tests/api/test_call_context.py` and `tests/known_issues/test_missing_directories.py`.
+
+**Defects of the first audit hook**, found by a reviewer (a model) on a worker that lacked the directory:
+
+| Symptom | Fix |
+|---|---|
+| `Path.cwd() / "lists"` and `abspath` led into the worker's directory, and the job committed wrong rows. | The executor enters an empty placeholder, and the hook tests whether a path leads into it. |
+| `except Exception` in the function hid the error, with the same result. | The error is recorded, and raised when the call ends. |
+| A function could not read a file that it had written, even after `chdir` to a temporary directory. | Only a path that is absent from the placeholder is refused. |

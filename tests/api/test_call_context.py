@@ -13,12 +13,21 @@ from tests.support.stored_functions import run_python, write_files
 
 SCRIPT = "COPY (SELECT range AS id FROM range(10) WHERE is_allowed(range)) TO '{output}' (FORMAT parquet)"
 MODULE = """
-import configparser, functools, glob, pathlib
+import configparser, functools, contextlib, glob, os, pathlib, tempfile
 HERE = pathlib.Path(__file__).parent
 LIMIT = int((HERE / "limit.txt").read_text())
 def _read_options():
     (parser := configparser.ConfigParser()).read("lists/options.ini")
     return parser
+def _read_or_default():
+    try: return int(open("lists/a.txt").read())
+    except Exception: return -1
+def _read_own_file():
+    pathlib.Path("own.txt").write_text("1")
+    value = int(open("own.txt").read())
+    with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
+        pathlib.Path("other.txt").write_text("2")
+        return value + sum(int(open(path).read()) for path in glob.glob("*.txt"))
 @functools.cache
 def _load_ids(directory=HERE / "lists"):
     return {%s}
@@ -29,6 +38,9 @@ RELATIVE_READS = {
     "glob": "int(open(path).read()) for path in glob.glob('lists/*.txt')",
     "pathlib": "int(path.read_text()) for path in pathlib.Path().glob('lists/*.txt')",
     "configparser": "_read_options().getint('blocked', 'id', fallback=-1)",
+    "handler": "_read_or_default()",
+    "absolute": "int(path.read_text()) for path in pathlib.Path.cwd().glob('lists/*.txt')",
+    "parent": "int(open(path).read()) for path in glob.glob(os.path.abspath('../project/lists/*.txt'))",
 }
 EXPECTED_IDS = [0, 1, 2, 4, 5, 6, 7]
 PROGRAM = """
@@ -76,8 +88,9 @@ def test_relative_read_fails_if_the_worker_lacks_that_directory(cluster, name):
     assert "reads the relative path" in run_queued_job(cluster, RELATIVE_READS[name], shutil.rmtree)
 
 
-def test_function_without_relative_reads_does_not_need_that_directory(cluster):
-    assert run_queued_job(cluster, "3", shutil.rmtree) == EXPECTED_IDS
+@pytest.mark.parametrize("expression", ["3", "_read_own_file()"])
+def test_function_without_relative_inputs_does_not_need_that_directory(cluster, expression):
+    assert run_queued_job(cluster, expression, shutil.rmtree) == EXPECTED_IDS
 
 
 def test_default_argument_reaches_other_files_after_an_edit_of_a_sent_one(cluster):

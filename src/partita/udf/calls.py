@@ -71,6 +71,8 @@ class CallState:
     """DuckDB reports it only as text."""
     fatal_errors: dict[str, FunctionError] = field(default_factory=dict)
     """By lower-case function name, the last error that a TRY of the user's query must not turn into NULL."""
+    refusal: UsageError | None = None
+    """Fails the call that caused it and all later ones, because the function's own handlers may have caught it."""
 
     def begin_task(self) -> None:
         self.record.begin_task()
@@ -273,7 +275,11 @@ class FunctionCaller:
         record = call_state.record
         record.begin_call(self.function.name, self.function.timeout_seconds, first_position, last_position)
         try:
-            result = self.implementation(*arguments)
+            try:
+                result = self.implementation(*arguments)
+            finally:
+                if call_state.refusal:
+                    raise call_state.refusal
             if self.function.timeout_seconds:
                 interrupt_expired_call()  # A bare except in the function may have caught the first FunctionTimeout.
             record.end_call()

@@ -113,6 +113,11 @@ def set_copy_directory(directory: Path) -> None:
     _finder.copy_directory = directory
 
 
+def create_mirror_directory() -> str:
+    """Returns an empty directory to use as a prefix of the program's absolute paths."""
+    return os.path.realpath(tempfile.mkdtemp(prefix="partita-modules-", dir=_finder.copy_directory))
+
+
 def is_importing() -> bool:
     return _finder.is_importing
 
@@ -195,7 +200,7 @@ def _provide_data_files(tree: SourceTree) -> Iterator[str]:
     if all(_has_content(path, content) for path, content in tree.data_files.items()):
         yield ""
         return
-    prefix = os.path.realpath(tempfile.mkdtemp(prefix="partita-modules-", dir=_finder.copy_directory))
+    prefix = create_mirror_directory()
     sources = {source.path: source.text for source in tree.modules.values() if source.path}
     for path, content in (sources | tree.data_files).items():
         Path(prefix + path).parent.mkdir(parents=True, exist_ok=True)
