@@ -106,3 +106,9 @@ def test_late_attempt_cannot_undo_cleanup(storage, store):
 def test_recursive_glob_ignores_inline_records(storage, store):
     store.commit_task(build_manifest("s0", "a"))
     assert expand_path(f"{storage.directory}/**/*.csv", "csv", "marker").paths == []
+
+
+def test_error_of_an_inline_record_names_its_path_and_not_its_content(storage):
+    with pytest.raises(FileNotFoundError, match="absent/record") as raised:
+        storage.create_inline_record("absent/record", b"manifest-content")
+    assert "manifest-content" not in str(raised.value)

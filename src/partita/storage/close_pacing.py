@@ -4,7 +4,6 @@ Eleven minutes after their last close, a mount reports the files of one interval
 and serves no request meanwhile. Its clients disconnect after 10 s. See journal/cleanup.md.
 """
 
-import functools
 import os
 import resource
 import threading
@@ -14,7 +13,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from partita.files.posix.file_systems import is_fuse_directory, is_moosefs_device
+from partita.files.posix.file_systems import cache_mount_test, is_fuse_directory, is_moosefs_device
 from partita.storage.interface import Item, Result
 
 REPORT_INTERVAL_SECONDS = 61.0
@@ -89,7 +88,7 @@ def defer_task_close(job_directory: Path, path: str, descriptor: int) -> None:
         _task_closer.close_file(str(job_directory / path), os.dup(descriptor))
 
 
-@functools.lru_cache(maxsize=64)
+@cache_mount_test
 def is_on_moosefs(directory: str) -> bool:
     with suppress(OSError):  # As for the URL of an object store.
         return is_fuse_directory(directory) and is_moosefs_device(os.stat(directory).st_dev)

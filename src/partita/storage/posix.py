@@ -149,7 +149,10 @@ class PosixStorage:
 
     def create_inline_record(self, path: str, data: bytes) -> None:
         with self._locate(path) as (descriptor, relative_path):
-            os.symlink(_INLINE_PREFIX + data, relative_path, dir_fd=descriptor)
+            try:
+                os.symlink(_INLINE_PREFIX + data, relative_path, dir_fd=descriptor)
+            except OSError as error:  # Its message would quote data.
+                raise OSError(error.errno, error.strerror, self.resolve_path(path)) from None
 
     def read_record(self, path: str) -> bytes:
         with self._locate(path) as (descriptor, relative_path):  # Most callers expect the record to be absent.

@@ -3,6 +3,8 @@
 import functools
 import os
 import re
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -17,6 +19,12 @@ _GENERATED_INODE_FILE_SYSTEMS = _NON_ATOMIC_FILE_SYSTEMS | {"blobfuse2", "mountp
 _MASTER_INFO_INODE = 0x7FFFFFFF
 _MAX_CACHE_SECONDS = 600
 _NFS_CACHE_OPTIONS = ("acregmin", "acregmax", "acdirmin", "acdirmax", "actimeo")
+_ABSENT_MOUNT_SECONDS = 10.0
+
+
+class _MountTest:
+    has_mount = False
+    expires_at = 0.0
 
 
 class Mount(NamedTuple):
@@ -58,12 +66,30 @@ def is_on_network_mount(path: str) -> bool:
     return is_object_url(path) or _is_network_directory(os.path.dirname(path))
 
 
-@functools.lru_cache(maxsize=1024)
+def cache_mount_test(has_mount: Callable[[str], bool]) -> Callable[[str], bool]:
+    """Caches the result for each directory. False expires, because the mount may have been absent for a remount."""
+
+    @functools.lru_cache(maxsize=1024)
+    def get_entry(directory: str) -> _MountTest:
+        return _MountTest()
+
+    @functools.wraps(has_mount)
+    def get_result(directory: str) -> bool:
+        entry = get_entry(directory)
+        if not entry.has_mount and (now := time.monotonic()) >= entry.expires_at:
+            entry.has_mount = has_mount(directory)
+            entry.expires_at = now + _ABSENT_MOUNT_SECONDS
+        return entry.has_mount
+
+    return get_result
+
+
+@cache_mount_test
 def _is_network_directory(directory: str) -> bool:
     return is_network_mounted(directory)
 
 
-@functools.lru_cache(maxsize=64)
+@cache_mount_test
 def is_fuse_directory(directory: str) -> bool:
     return (find_file_system(Path(directory).resolve(), read_mount_table()) or "").startswith("fuse")
 
