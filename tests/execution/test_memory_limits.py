@@ -78,13 +78,17 @@ def test_aggregate_groups_references_to_wide_keys(query, tmp_path):
     assert assert_matches_duckdb(script, tmp_path / "output") > 1
 
 
-@pytest.mark.parametrize(("term_count", "last_term"), [(1000, "id > 9"), (70, "code::INT > 9")])
-def test_filter_of_many_terms_fits_in_memory_and_keeps_its_guards(term_count, last_term, tmp_path):
-    rows = "SELECT range AS id, md5(id::VARCHAR) AS text, if(id % 9 > 0, id::VARCHAR, 'x') AS code FROM range(2000)"
-    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet'")
+@pytest.mark.parametrize(
+    ("term_count", "template"), [(2000, "{}"), (70, "code <> 'x' AND nullif(id, 17) < 900 AND {} AND code::INT > 9")]
+)
+def test_filter_of_many_terms_fits_in_memory_and_keeps_its_guards(term_count, template, tmp_path):
+    for index in range(4):
+        ids = f"range({index * 5000}, {(index + 1) * 5000})"
+        rows = f"SELECT range AS id, md5(id::VARCHAR) AS text, if(id % 9 > 0, id::VARCHAR, 'x') AS code FROM {ids}"
+        run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/{index}.parquet'")
     terms = " AND ".join(f"text NOT LIKE '%{index:04x}%'" for index in range(term_count))
-    query = f"FROM '{tmp_path}/pages.parquet' WHERE code <> 'x' AND nullif(id, 17) < 1300 AND {terms} AND {last_term}"
-    assert 500 < check_command(query, tmp_path, "400MB") < 1200
+    query = f"SELECT id, text FROM '{tmp_path}/*.parquet' WHERE {template.format(terms)}"
+    assert 500 < check_command(query, tmp_path, "1GB") < 10_000
 
 
 @pytest.mark.parametrize(
