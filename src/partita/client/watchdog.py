@@ -10,8 +10,9 @@ from concurrent.futures import CancelledError, Future, wait
 from contextvars import ContextVar
 from typing import Any
 
+from partita.client.call_threads import CallThread
 from partita.client.errors import OutcomeUnknownError
-from partita.control.threads import Result, start_daemon_call
+from partita.control.threads import Result
 
 MIN_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 1.0
@@ -32,16 +33,19 @@ def call_unless_blocked(
         _abandonment.set(abandonment)
         return function()
 
-    other_threads = threading.enumerate()
-    future = start_daemon_call(call_function)
+    call_thread = CallThread.take_thread()
+    other_threads = [thread for thread in threading.enumerate() if thread is not call_thread.thread]
+    future = call_thread.start_call(call_function)
     try:
         wait_unless_blocked(future, timeout_seconds, other_threads)
     except BaseException:
         abandonment.set()
+        call_thread.stop()
         if release:
             future.add_done_callback(lambda _: future.exception() or release(future.result()))
         wait([future], _POLL_SECONDS)
         raise
+    call_thread.release()
     return future.result()
 
 
