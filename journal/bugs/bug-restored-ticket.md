@@ -9,7 +9,6 @@
 
 **Fix.** A ticket is a [permit](../permits.md), which no copy imitates and which is not empty. An output in the storage directory has one too.
 
-**Limit.** A block-level rollback of the whole file system keeps change times. Its state equals an earlier valid one, so nothing can detect it. An S3 ticket
-lies in its table, and is valid again if the table is restored with it.
+**Limit.** A block-level rollback of the whole file system keeps change times. Its state equals an earlier valid one, so nothing can detect it.
 
 **Test.** `tests/storage/test_ended_jobs.py`.

@@ -18,7 +18,7 @@ from partita.client.submission import parse_request, submit_request
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.model.job import Cancellation
 from partita.model.settings import JobSettings
-from partita.storage.commit_tickets import revoke_tickets
+from partita.storage.commit_tickets import confirm_revocation, revoke_tickets
 from partita.storage.committer import publish_output
 from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
@@ -79,6 +79,54 @@ def test_ticket_outside_the_mounts_of_the_client_is_not_taken_for_removed(storag
     ticket_parent.rename(ticket_parent.with_name("hidden"))
     with pytest.raises(OutcomeUnknownError, match="another file system"):
         JobClient.open(ContainerStorage(storage.directory), "job").cancel()
+
+
+class MovedStorage(PosixStorage):
+    """Its former mount point is a directory of another file system."""
+
+    def get_info(self, path):
+        return super().get_info(path)._replace(device=int(path.endswith(("..", "/old"))))
+
+
+def move_storage(tmp_path, moves_ticket):
+    """Returns the storage at its new mount point."""
+    (old_path := tmp_path / "old").mkdir()
+    create_job(initialize_storage(old_path / "storage"), "job", old_path / "output")
+    old_path.rename(new_path := tmp_path / "new")
+    old_path.mkdir()
+    if not moves_ticket:
+        shutil.rmtree(next(new_path.glob(".partita-job-*")))
+    return MovedStorage(new_path / "storage")
+
+
+def test_cancellation_removes_a_ticket_that_has_moved_with_the_storage_directory(tmp_path):
+    client = JobClient.open(move_storage(tmp_path, moves_ticket=True), "job")
+    assert client.cancel() == client.wait().state == "cancelled"
+    assert not list(tmp_path.rglob(".partita-job-*"))
+
+
+def test_outcome_is_reported_if_no_driver_can_reach_the_ticket(tmp_path):
+    client = JobClient.open(move_storage(tmp_path, moves_ticket=False), "job")
+    fail_running_job(client.store)
+    assert client.wait().state == "failed"
+    assert client.cancel() == "cancelled"
+
+
+@requires_root
+def test_submitter_removes_the_parent_of_its_ticket_from_a_sticky_directory():
+    with create_public_directory() as directory:
+        directory.chmod(0o1777)
+        path = create_owned_directory(directory / "storage", 0o2770)
+        with switch_user(OWNER_ID):
+            initialize_storage(path)
+        with switch_user(MEMBER_ID):
+            create_job(PosixStorage(path), "job", directory / "output")
+        with switch_user(OWNER_ID):
+            history = commit_job(JobStore(PosixStorage(path), "job"), [1])
+        assert history.state == "committed" and list(directory.glob(".partita-job-*"))
+        with switch_user(MEMBER_ID):
+            confirm_revocation(store := JobStore(PosixStorage(path), "job"), store.read_spec(), history)
+        assert not list(directory.glob(".partita-job-*"))
 
 
 @requires_root

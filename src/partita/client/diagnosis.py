@@ -21,7 +21,7 @@ from partita.storage import layout
 from partita.storage.cluster import load_secret
 from partita.storage.file_modes import StorageWriters
 from partita.storage.moosefs import check_durability
-from partita.storage.mount import probe_mount
+from partita.storage.mount import check_group_membership, probe_mount
 from partita.storage.posix import PosixStorage
 from partita.worker.resources import choose_slots
 
@@ -82,6 +82,7 @@ def _check_free_space(directory: str) -> str:
 
 
 def _check_mount(storage: PosixStorage) -> str:
+    check_group_membership(storage)
     started_at = time.monotonic()
     probe_mount(storage)
     probe_seconds = time.monotonic() - started_at

@@ -22,6 +22,7 @@ from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, empty_trash, remove_entries
 from partita.storage.commit_directory import remove_commit_directory
 from partita.storage.committer import publish_output, write_table_checkpoint
+from partita.storage.delta.uncommitted_uploads import remove_uncommitted_uploads
 from partita.storage.directory_identity import DirectoryIdentity
 from partita.storage.interface import read_if_present, translate_storage_errors
 from partita.storage.job_store import JobStore
@@ -199,6 +200,8 @@ class LocalStorage:
 
     def _remove_job(self, job_id: str) -> None:
         """The records go last, and at once: a later job with this id must find neither part of them nor saved work."""
+        with suppress(PartitaError):  # Vacuum removes them once the log has their version.
+            remove_uncommitted_uploads(store := JobStore(self.storage, job_id), store.read_history())
         for path in (layout.get_job_directory(job_id), layout.get_record_directory(job_id)):
             with suppress(FileNotFoundError):
                 self.storage.rename(path, f"{layout.TRASH_DIRECTORY}/{self.storage.generate_token()}")

@@ -15,6 +15,7 @@ from partita.model.errors import (
     FormatVersionError,
     IntegrityError,
     JobNotFoundError,
+    PartitaError,
     PermanentTaskError,
     PlanningError,
     StorageUnavailableError,
@@ -35,6 +36,7 @@ from partita.storage.commit_directory import create_staging_directory
 from partita.storage.commit_tickets import TicketRemovalError, check_ticket, revoke_tickets
 from partita.storage.committer import fail_job, link_output_files, publish_output, stage_output, write_table_checkpoint
 from partita.storage.delta.log import DATA_DIRECTORY
+from partita.storage.delta.uncommitted_uploads import remove_uncommitted_uploads
 from partita.storage.interface import Storage
 from partita.storage.job_store import JobStore, SavedWork
 from partita.storage.layout import LOCAL_STORAGE_PREFIX
@@ -148,8 +150,11 @@ def _run_command(store: JobStore, command: commands.StorageCommand, clock_step_s
             if command.status is not None:
                 _try_write_status(store, command.history, command.status)
             with suppress(TicketRemovalError):  # The job's clients report it.
-                revoke_tickets(store, command.history)  # A new driver repeats it only while the job directory exists.
+                # A new driver repeats it only while the job directory exists.
+                revoke_tickets(store, command.history, is_driver=True)
             clean_up_job(store, command.history)
+            with suppress(PartitaError):  # gc repeats it, and reports the error.
+                remove_uncommitted_uploads(store, command.history)
             if LOCAL_STORAGE_PREFIX not in store.storage.resolve_path(""):  # A local run stops its driver first.
                 write_table_checkpoint(store, command.history)
         case _:

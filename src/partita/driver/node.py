@@ -35,7 +35,7 @@ from partita.scheduler.config import apply_change_seconds, build_config
 from partita.storage.blocked_writes import limit_blocked_writes
 from partita.storage.cluster import find_latest_epoch_number
 from partita.storage.moosefs import check_durability, measure_change_seconds
-from partita.storage.mount import initialize_storage, measure_lookup_seconds, probe_mount
+from partita.storage.mount import check_group_membership, initialize_storage, measure_lookup_seconds, probe_mount
 from partita.storage.mount_points import record_mount_point
 from partita.storage.posix import PosixStorage
 from partita.storage.quotas import has_byte_quota
@@ -100,6 +100,7 @@ class DriverNode:
         # While a failed mount is replaced, a retry would create the directory on the disk below the mount point.
         is_mounted = await run_in_thread(is_network_mounted, self._storage.directory)
         await retry_storage_call(initialize_storage, self._storage.directory, is_mounted, self._storage.identity)
+        await retry_storage_call(check_group_membership, self._storage)
         await retry_storage_call(_probe_unless_full, self._storage)
         await retry_storage_call(check_durability, self._storage)
         await run_in_thread(record_mount_point, self._storage.directory)

@@ -7,6 +7,9 @@ which the writers of the storage directory share, so that they can remove it fro
 A failed job has no ticket, and may be cancelled after the backup too. A repeated command therefore resumes it only
 while its *retry permit* is valid, which lies among the job's records until the job is final.
 
+In an object store the ticket is an object, which a copy imitates. Its run therefore also needs a *local ticket*: a
+permit among the job's records, which the end of the run removes too.
+
 A restored history may lack later runs. All tickets of a submission share a prefix, by which a cancellation finds them.
 """
 
@@ -20,6 +23,7 @@ from pathlib import PurePath
 
 import xxhash
 
+from partita.files.s3.client import MissingBucketError
 from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
@@ -88,14 +92,15 @@ def generate_private_directory(storage: Storage) -> str:
 
 
 @translate_storage_errors()
-def create_retry_permit(storage: Storage, record_directory: str, ticket_path: str) -> None:
-    """Call before committing the record that names ticket_path."""
+def create_record_permits(storage: Storage, record_directory: str, ticket_path: str) -> None:
+    """Create the retry permit and any local ticket. Call before committing the record that names ticket_path."""
     if not ticket_path:
         return
     with open_mount(storage, "") as (root, _):
         try:
-            root.create_directory(posixpath.dirname(path := _get_retry_permit_path(record_directory, ticket_path)))
-            create_permit(root, path)
+            for path in _list_record_permit_paths(record_directory, ticket_path):
+                root.create_directory(posixpath.dirname(path))
+                create_permit(root, path)
             root.sync_directory(record_directory)
         except FileNotFoundError:
             if is_present(root, record_directory):  # Otherwise the job's records were removed.
@@ -133,8 +138,12 @@ def remove_ticket_if_full(storage: Storage, ticket_path: str) -> Iterator[None]:
 
 
 def is_ticket_valid(store: JobStore, history: JobHistory) -> bool:
-    """Return False if the ticket of the latest run was removed, or is a copy."""
+    """Return False if the ticket or the local ticket of the latest run was removed, or is a copy."""
     ticket_path = _get_ticket_path(store, history)
+    if is_object_url(ticket_path) and not (store.cached_spec or store.read_spec()).is_from_earlier_release:
+        with open_mount(store.storage, _get_local_ticket_path(store.record_directory, ticket_path)) as location:
+            if not is_permit_valid(*location):
+                return False
     if posixpath.basename(ticket_path) != layout.TICKET_NAME:  # An object, or the empty directory of 0.7.0.
         return not ticket_path or is_output_present(store.storage, ticket_path)
     with open_mount(store.storage, ticket_path) as (root, path), suppress(PermissionError):
@@ -149,7 +158,7 @@ def check_ticket(store: JobStore, history: JobHistory) -> None:
         raise PlanningError(
             f"the job's ticket {_get_ticket_path(store, history)} is absent or a copy. Either the job has ended since "
             "the backup from which its storage directory was restored, or someone has moved, removed or restored the "
-            "ticket. To write the output, resume the job."
+            "ticket or that directory. To write the output, resume the job."
         )
 
 
@@ -161,8 +170,9 @@ def has_retry_permit(store: JobStore, history: JobHistory) -> bool:
         return is_permit_valid(*location)
 
 
-def remove_retry_permit(store: JobStore, ticket_path: str) -> PermanentError | None:
-    return remove_ticket(store.storage, ticket_path and _get_retry_permit_path(store.record_directory, ticket_path))
+def remove_record_permits(store: JobStore, ticket_path: str) -> None:
+    for path in _list_record_permit_paths(store.record_directory, ticket_path) if ticket_path else ():
+        remove_ticket(store.storage, path)
 
 
 def may_have_committed(store: JobStore) -> bool:
@@ -173,8 +183,11 @@ def may_have_committed(store: JobStore) -> bool:
 
 
 @translate_storage_errors()
-def revoke_tickets(store: JobStore, history: JobHistory) -> None:
-    """Remove the ticket of each run that has ended. Raises TicketRemovalError and StorageUnavailableError."""
+def revoke_tickets(store: JobStore, history: JobHistory, is_driver: bool = False) -> None:
+    """Remove the ticket of each run that has ended. Raises TicketRemovalError and StorageUnavailableError.
+
+    With is_driver, a ticket outside this process's mounts counts as removed, because it lets no driver commit.
+    """
     paths = [decision.ticket_path for decision in history.decisions if isinstance(decision, Resumption)]
     errors: dict[str, PermanentError | None] = {}
     with suppress(CorruptRecordError):
@@ -182,7 +195,7 @@ def revoke_tickets(store: JobStore, history: JobHistory) -> None:
         if history.state == "cancelled" and any(_get_ticket_prefix(spec) in path for path in paths):
             errors = _revoke_unrecorded_tickets(store, spec, history, paths)
     ended_paths = paths[:-1] if history.state in ("running", "publishing") else paths
-    errors |= {path: _revoke_ticket(store, path, history.state) for path in ended_paths if path}
+    errors |= {path: _revoke_ticket(store, path, history.state, is_driver) for path in ended_paths if path}
     for path, error in errors.items():
         if error:
             raise TicketRemovalError(
@@ -197,6 +210,9 @@ def confirm_revocation(store: JobStore, spec: JobSpec, history: JobHistory) -> N
     record_path = _get_revocation_path(store, spec.ticket_path)
     if not (history.state == "committed" and is_first_run and is_present(store.storage, record_path)):
         revoke_tickets(store, history)
+    elif not is_object_url(spec.ticket_path):
+        with suppress(OSError):  # In a sticky directory, only the submitter may remove the ticket's parent.
+            store.storage.remove_directory(posixpath.dirname(spec.ticket_path))
 
 
 def _revoke_unrecorded_tickets(
@@ -216,7 +232,7 @@ def _revoke_unrecorded_tickets(
     # Unless it was restored, a failed job can be cancelled without access to S3.
     is_optional = is_object_url(spec.output_path) and has_retry_permit(store, history)
     with suppress(OSError, PlanningError, StorageUnavailableError) if is_optional else nullcontext():
-        if error := catch_permanent_error(remove_tickets):
+        if (error := catch_permanent_error(remove_tickets)) and not isinstance(error, MissingBucketError):
             errors |= {} if is_optional else {pattern: error}
     if not any(errors.values()):
         with suppress(OSError):  # Other clients then repeat the listing.
@@ -237,7 +253,7 @@ def _list_tickets(storage: Storage, spec: JobSpec) -> list[str]:
     return paths
 
 
-def _revoke_ticket(store: JobStore, ticket_path: str, state: RunState) -> PermanentError | None:
+def _revoke_ticket(store: JobStore, ticket_path: str, state: RunState, is_driver: bool) -> PermanentError | None:
     storage = store.storage
     is_revoked = is_present(storage, record_path := _get_revocation_path(store, ticket_path))
     is_final = state in ("cancelled", "committed", "expired")
@@ -245,13 +261,34 @@ def _revoke_ticket(store: JobStore, ticket_path: str, state: RunState) -> Perman
         _get_retry_permit_path(store.record_directory, ticket_path) if is_final else "",
         "" if is_revoked and is_object_url(ticket_path) else ticket_path,
     ]
+    local_error = None
+    if is_object_url(ticket_path) and not is_revoked:  # First, because an outage of the object store raises.
+        local_error = remove_ticket(storage, _get_local_ticket_path(store.record_directory, ticket_path))
     permit_error, error = storage.run_parallel(partial(remove_ticket, storage), paths, min_items_per_thread=1)
-    if permit_error and (state == "cancelled" or not is_revoked):
-        return permit_error
+    if local_error or (permit_error and (state == "cancelled" or not is_revoked)):
+        return local_error or permit_error
+    if isinstance(error, MissingBucketError):  # It is not recorded, because another process may use another endpoint.
+        return None
+    if isinstance(error, OSError) and error.errno == errno.EXDEV:
+        if moved_path := _find_moved_ticket(storage, ticket_path):
+            error = remove_ticket(storage, moved_path)
+        elif is_driver:
+            error = None
     if not (error or is_revoked):
         with suppress(OSError):  # Other clients then check the ticket itself.
             storage.create_empty_file(record_path)
     return None if is_revoked else error
+
+
+def _find_moved_ticket(storage: Storage, ticket_path: str) -> str | None:
+    """Search for the ticket as if a common ancestor of it and the storage directory had been mounted elsewhere."""
+    storage_path, names = PurePath(storage.get_real_path("")), PurePath(ticket_path).parts
+    for ancestor in (storage_path, *storage_path.parents):
+        for start in range(1, len(names) - 1):
+            with suppress(PermissionError, NotADirectoryError):
+                if is_present(storage, path := str(ancestor.joinpath(*names[start:]))):
+                    return path
+    return None
 
 
 @translate_storage_errors()
@@ -304,7 +341,8 @@ def _remove_directory_permit(storage: Storage, permit_path: str) -> PermanentErr
         while ancestor and not is_present(root, ancestor):
             ancestor = posixpath.dirname(ancestor)
         if ancestor and root.get_info(ancestor).device != root.get_info(layout.JOBS_DIRECTORY).device:
-            raise OSError(errno.EXDEV, "this process sees another file system at that path")  # As in a container.
+            reason = "this process sees another file system at that path. If the storage has moved, start a driver"
+            raise OSError(errno.EXDEV, reason)  # As in a container.
 
     with open_mount(storage, permit_path) as (root, path):
         return _catch_refusal(remove_if_present)
@@ -335,6 +373,15 @@ def _get_revocation_path(store: JobStore, ticket_path: str) -> str:
 def _get_retry_permit_path(record_directory: str, ticket_path: str) -> str:
     """It has the layout of a ticket."""
     return f"{record_directory}/{layout.RETRY_PERMIT_PREFIX}{_hash_path(ticket_path)}/{layout.TICKET_NAME}"
+
+
+def _get_local_ticket_path(record_directory: str, ticket_path: str) -> str:
+    return _get_retry_permit_path(record_directory, f"{ticket_path}/local")
+
+
+def _list_record_permit_paths(record_directory: str, ticket_path: str) -> list[str]:
+    local_paths = [_get_local_ticket_path(record_directory, ticket_path)] if is_object_url(ticket_path) else []
+    return [_get_retry_permit_path(record_directory, ticket_path), *local_paths]
 
 
 def _hash_path(ticket_path: str) -> str:

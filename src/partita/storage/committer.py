@@ -35,11 +35,11 @@ from partita.storage.cleanup import remove_entries, remove_tree
 from partita.storage.commit_directory import create_staging_directory
 from partita.storage.commit_tickets import (
     TicketRemovalError,
-    create_retry_permit,
+    create_record_permits,
     create_ticket,
     generate_private_directory,
     generate_ticket_path,
-    remove_retry_permit,
+    remove_record_permits,
     remove_ticket,
     remove_ticket_if_full,
     revoke_tickets,
@@ -244,7 +244,7 @@ def fail_job(store: JobStore, history: JobHistory, failure: Failure) -> JobHisto
         decision = _correct_failure(store, store.read_spec(), failure)
     history = store.commit_decision(history, decision)
     with suppress(StorageUnavailableError, TicketRemovalError):
-        revoke_tickets(store, history)
+        revoke_tickets(store, history, is_driver=True)
     return history if decision is failure else publish_output(store, store.read_spec(), history)
 
 
@@ -260,12 +260,12 @@ def commit_resumption(store: JobStore, resumption: Resumption) -> JobHistory:
             storage.write_file(
                 f"{private_directory}/{SPEC_NAME}", encode_record(replace(spec, ticket_path=ticket_path))
             )
-        create_retry_permit(storage, store.record_directory, ticket_path)
+        create_record_permits(storage, store.record_directory, ticket_path)
         create_ticket(storage, ticket_path)
         history = store.commit_latest_decision(resumption)
     if resumption not in history.decisions:
         remove_ticket(storage, ticket_path)
-        remove_retry_permit(store, ticket_path)
+        remove_record_permits(store, ticket_path)
     with suppress(OSError):  # gc removes it.
         remove_tree(storage, private_directory)
     return history

@@ -9,6 +9,7 @@ from partita.model.errors import (
     CorruptRecordError,
     FormatVersionError,
     JobNotFoundError,
+    PartitaError,
     PlanningError,
     StorageUnavailableError,
     UsageError,
@@ -24,6 +25,7 @@ from partita.storage.commit_tickets import (
     revoke_tickets,
 )
 from partita.storage.committer import find_earlier_commit, record_earlier_commit
+from partita.storage.delta.uncommitted_uploads import remove_uncommitted_uploads
 from partita.storage.interface import Storage, is_present, list_if_present, translate_storage_errors
 from partita.storage.job_index import IndexEntry
 from partita.storage.job_store import JobStore
@@ -180,6 +182,13 @@ def _collect_job(store: JobStore, now: float, retention_seconds: float, force: b
         report.problems.append(f"job {store.job_id} was skipped: {error}")
         return
     report.removed_file_count += clean_up_job(store, history)
+    try:
+        report.removed_file_count += remove_uncommitted_uploads(store, history)
+    except (CorruptRecordError, FormatVersionError):
+        pass  # Without the specification and the plan, nothing names the uploads.
+    except PartitaError as error:  # The job's details stay, so that the next collection repeats this.
+        report.problems.append(f"the uploads of job {store.job_id} cannot be removed: {error}")
+        return
     if history.is_final:
         report.removed_file_count += _remove_job_details(store) if is_past_retention else 0
         report.removed_file_count += remove_replaced_output(store, history, now)

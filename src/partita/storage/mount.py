@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from partita.files.posix import acl
 from partita.files.posix.file_systems import find_mount_hazard, is_network_mounted, read_mount_table
 from partita.model.errors import StorageUnavailableError, UsageError
 from partita.storage import layout
@@ -89,6 +90,27 @@ def apply_shared_umask(storage: PosixStorage) -> None:
     """
     if storage.shared_group_id is not None:
         os.umask(os.umask(0o077) & ~0o070)
+
+
+@translate_storage_errors()
+def check_group_membership(storage: PosixStorage) -> None:
+    """Raise UsageError if the storage directory's group may submit jobs whose directories this user cannot write.
+
+    A directory of root's group is taken for a private one, as after a chown that names no group.
+    """
+    group_id, group_ids = storage.shared_group_id, {os.getegid(), *os.getgroups()}
+    if not group_id or group_id in group_ids or os.geteuid() == 0 or layout.LOCAL_STORAGE_PREFIX in storage.directory:
+        return
+    identities = {(acl.ACL_USER, os.geteuid()), *((acl.ACL_GROUP, item) for item in group_ids)}
+    entries = acl.read_acl(storage.directory, is_default=True)
+    if any(entry.permissions & os.W_OK and (entry.tag, entry.qualifier) in identities for entry in entries):
+        return
+    if not os.stat(storage.directory).st_mode & stat.S_IWOTH:  # Then its group does not select the submitters.
+        raise UsageError(
+            f"user {os.geteuid()} is not in group {group_id}, which may write to {storage.directory}, so it cannot "
+            "write to the jobs of that group's members. Add the user to the group (usermod -aG GROUP USER) and log in "
+            "again, or run chmod g-w on the directory if nobody else submits jobs."
+        )
 
 
 @translate_storage_errors()

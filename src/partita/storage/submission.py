@@ -25,7 +25,7 @@ from partita.model.version import RESULT_VERSION
 from partita.storage import layout
 from partita.storage.cleanup import clean_up_job, remove_tree
 from partita.storage.commit_tickets import (
-    create_retry_permit,
+    create_record_permits,
     create_ticket,
     generate_private_directory,
     generate_ticket_path,
@@ -163,7 +163,7 @@ def _create_job(
         with storage.open_directory(private_directory) as directory:
             steps: list[Callable[[], None]] = [
                 partial(write_spec_and_ticket, directory),
-                partial(create_retry_permit, storage, private_directory, spec.ticket_path),
+                partial(create_record_permits, storage, private_directory, spec.ticket_path),
                 *(partial(write_record, directory, name) for name in files if name != layout.SPEC_NAME),
             ]
             directory.run_parallel(operator.call, steps, min_items_per_thread=1)

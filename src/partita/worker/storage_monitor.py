@@ -5,7 +5,7 @@ from partita.model.errors import StorageUnavailableError
 from partita.model.job import EpochRecord
 from partita.storage.cluster import load_secret, read_latest_epoch
 from partita.storage.directory_identity import DirectoryIdentity
-from partita.storage.mount import probe_mount
+from partita.storage.mount import check_group_membership, probe_mount
 from partita.storage.posix import PosixStorage
 
 _READ_TIMEOUT_SECONDS = 10.0
@@ -40,6 +40,7 @@ class StorageMonitor:
                 f"{self.storage.directory} holds no epoch record: it is not mounted, or no driver has started"
             )
         if self.epoch is None:
+            check_group_membership(self.storage)
             probe_mount(self.storage)
         if epoch != self.epoch:
             self.secret = load_secret(self.storage)

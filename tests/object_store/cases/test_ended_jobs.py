@@ -2,15 +2,20 @@
 
 import math
 import shutil
+import subprocess
+import time
+from pathlib import Path
 
 import pytest
 from deltalake import DeltaTable
 
+from partita.files.s3.revocable_requests import send_request
 from partita.model.errors import StorageUnavailableError
 from partita.model.job import UnknownOutcome
 from partita.model.settings import JobSettings
 from partita.model.table import TableOptions
 from partita.storage.commit_tickets import check_ticket
+from partita.storage.garbage_collection import collect_garbage
 from partita.storage.job_store import JobStore
 from tests.object_store.cases.test_commit import (
     ENTRY_WRITE,
@@ -21,6 +26,8 @@ from tests.object_store.cases.test_commit import (
     submit_append,
 )
 from tests.object_store.cases.test_replaced_tables import replace_table
+from tests.storage.test_ended_jobs import CLOCK_TICK_SECONDS
+from tests.storage.test_restored_jobs import cancel_job, fail_running_job
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import run_command, write_pages
 from tests.support.delta import assert_table_equals
@@ -143,7 +150,8 @@ def test_manifest_of_a_copy_of_the_storage_directory_is_not_replaced(cluster, qu
     put_object(manifest_url := f"{url}/{directory}/_manifest.json", b"of another intent")
     release_request(fault)
     cluster.start_driver()
-    assert isinstance(cluster.wait_for_job(job).decisions[-1], UnknownOutcome)
+    assert isinstance(outcome := cluster.wait_for_job(job).decisions[-1], UnknownOutcome)
+    assert "cancel it and use a new job id" in outcome.message
     assert read_object(manifest_url) == b"of another intent"
     assert not DeltaTable.is_deltatable(url, STORAGE_OPTIONS)
 
@@ -187,6 +195,45 @@ def test_restored_job_that_has_committed_is_not_cancelled_and_uploads_nothing(cl
     cluster.start_worker()
     assert cluster.wait_for_job(JobStore(cluster.storage, "a")).state == "committed"
     assert not [request for request in proxy.requests if request.method == "PUT"]
+
+
+@pytest.mark.parametrize("stop_job", [cancel_job, fail_running_job])
+def test_ended_job_does_not_commit_after_its_bucket_is_restored_too(cluster, query, url, stop_job):
+    job, storage_path = submit_append(cluster, query, url), cluster.storage.directory
+    shutil.copytree(storage_path, backup_path := cluster.directory / "backup", symlinks=True)
+    objects = read_objects(url)
+    stop_job(job)
+    time.sleep(CLOCK_TICK_SECONDS)
+    # As rsync does, this restore keeps the unchanged files, such as the retry permit of a failed job.
+    for pattern in ("decision-*", "revoked-*"):
+        for path in Path(job.storage.resolve_path(job.record_directory)).glob(pattern):
+            path.unlink()
+    subprocess.run(["cp", "-an", f"{backup_path}/.", storage_path])
+    for name, content in objects.items():
+        put_object(f"{url}/{name}", content)
+    cluster.start_driver()
+    cluster.start_worker()
+    assert "ticket" in (cluster.wait_for_job(job).failure_message or "")
+    assert not DeltaTable.is_deltatable(url, STORAGE_OPTIONS)
+    run_command("resume", job.job_id, "--storage", storage_path)
+    assert_table_equals(url, query)
+    wait_until(lambda: not list(Path(storage_path).glob("jobs/*/retry-*")), "the permits are removed")
+
+
+def test_job_of_a_deleted_bucket_reports_its_outcome(cluster, query, proxy):
+    with send_request(url := "s3://deleted/table") as (client, _):
+        client.create_bucket(Bucket="deleted")
+    job = submit_append(cluster, query, url)
+    with send_request(job.read_spec().ticket_path) as (client, location):
+        client.delete_object(**location)
+        client.delete_bucket(Bucket="deleted")
+    cluster.start_driver()
+    cluster.start_worker()
+    arguments = (job.job_id, "--storage", cluster.storage.directory)
+    assert "the bucket does not exist" in run_command("wait", *arguments, exit_code=1).stderr
+    run_command("cancel", *arguments)
+    run_command("wait", *arguments, exit_code=4)
+    assert collect_garbage(cluster.storage, time.time(), 0).problems == []
 
 
 def test_outage_during_the_checkpoint_of_a_full_refresh_stalls_the_job(cluster, query, url, proxy):

@@ -40,7 +40,6 @@ _CREDENTIAL_VARIABLES = (
 _ENDPOINT_VARIABLES = ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
 _ENDPOINT = re.compile(r"https?://(?:[\w.-]+|\[[\da-fA-F:.]+\])(?::(\d+))?(?:/[\w./:-]*)?", re.ASCII)
 _REFUSALS = {
-    "Code>NoSuchBucket<": "the bucket does not exist",
     # DeleteObjects states the error code of a key with status 200.
     r"code: 40[13] |\(code: AccessDenied\)|Code>(Expired|Invalid)Token<": (
         "access is denied. Check the AWS_* variables and the bucket policy"
@@ -62,6 +61,10 @@ OUTAGE_TEXT = "the object store is unavailable"
 _CAUSE = re.compile(
     r"(?<=status code: )\d+|(?<=<Code>)\w+|(?<=\(code: )\w+|Connection re\w+|TimedOut|dns error|IncompleteBody"
 )
+
+
+class MissingBucketError(PermissionError):
+    """The server at this process's endpoint has no such bucket."""
 
 
 class _TruncatedResponseError(OSError):
@@ -285,6 +288,8 @@ def translate_error(url: str, error: Exception) -> Exception:
         return error
     message = str(error)
     cause = ", ".join(dict.fromkeys(_CAUSE.findall(message))) or type(error).__name__
+    if "Code>NoSuchBucket<" in message:
+        return MissingBucketError(errno.EACCES, f"the bucket does not exist ({cause})", url)
     for pattern, reason in _REFUSALS.items():
         if re.search(pattern, message):
             return PermissionError(errno.EACCES, f"{reason} ({cause})", url)

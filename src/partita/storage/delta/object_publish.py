@@ -17,7 +17,7 @@ from partita.files.s3 import client
 from partita.files.s3.conditional_writes import check_conditional_writes
 from partita.model.assignment import StagingDirectory
 from partita.model.errors import PlanningError
-from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, Published
+from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, Published, UnknownOutcome
 from partita.model.object_version import ObjectVersion
 from partita.model.paths import is_object_url
 from partita.model.plan import TableSink
@@ -54,6 +54,10 @@ from partita.storage.staging import JobResult, build_intent
 from partita.storage.trees import ObjectTree
 
 _START_VERDICT = b"start"
+_OTHER_INTENT_REASON = (
+    "this job started a commit that its storage directory does not record, as after a restore. That commit may still "
+    "arrive, so a resume cannot replace it. Unless another cluster runs this job, cancel it and use a new job id."
+)
 
 
 def derive_commit_id(submission_id: str) -> str:
@@ -110,6 +114,7 @@ class ObjectTablePublisher(VersionPublisher):
         super().__init__(store, spec, history)
         self._table = ObjectTree(spec.output_path)
         self._is_full_refresh = bool(spec.settings.table and spec.settings.table.full_refresh)
+        self._has_other_manifest = False
         self._entry_requests, self._metadata_requests, self._retractions = (
             _open_request_log(store, history.intents[-1], phase) for phase in ("entry", "metadata", "retraction")
         )
@@ -137,6 +142,10 @@ class ObjectTablePublisher(VersionPublisher):
         if is_committed:
             return Published(time.time())
         if is_committed is None and not refusal:
+            if self._has_other_manifest:
+                return UnknownOutcome(
+                    f"version {self._version} of {table.directory}: {_OTHER_INTENT_REASON}", time.time()
+                )
             # If the manifest is gone, a sent entry may have been removed with the table.
             is_sent = any(record.upload.url == table.resolve_path(self._entry_path) for record in entry_uploads)
             if not denial or (is_sent and find_output_manifest(table, self._directory) is None):
@@ -219,7 +228,9 @@ class ObjectTablePublisher(VersionPublisher):
         earlier_uploads = [upload for requests in earlier_logs for upload in requests.close()]
         if self._entry_requests.write_object(url, manifest, _find_own_version(url, earlier_uploads)):
             return True
-        return read_if_present(self._table, url) == manifest
+        content = read_if_present(self._table, url)
+        self._has_other_manifest = content not in (None, manifest) and not _find_own_version(url, earlier_uploads)
+        return content == manifest
 
     def _read_commit_status(self) -> bool | None:
         """Return whether the version is this commit, or None if the log does not show the version."""

@@ -33,7 +33,7 @@ from partita.storage.trees import open_tree
 
 _DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
 _RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
-_OWN_FILE_PATTERN = re.compile(
+OWN_FILE_PATTERN = re.compile(
     rf"(part|rejected)-.*{log.DATA_SUFFIX}|deletion_vector_.*\.bin|{OUTPUT_MANIFEST_NAME}|{log.STAGED_ENTRY_NAME}"
     f"|{COMMIT_MARK_NAME}"
 )
@@ -121,14 +121,14 @@ def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
     )
     needed_paths |= {f"{directory}/{OUTPUT_MANIFEST_NAME}" for directory in kept_directories}
     needed_paths |= {f"{directory}/{COMMIT_MARK_NAME}" for directory in kept_directories}
-    paths = {
+    paths = listed_paths = {
         f"{directory}/{name}"
         for directory in directories
-        for name in filter(_OWN_FILE_PATTERN.fullmatch, _list_names(table, directory))
+        for name in filter(OWN_FILE_PATTERN.fullmatch, _list_names(table, directory))
     }
     other_names = set(table.list_directory("")) - {log.DATA_DIRECTORY, log.LOG_DIRECTORY, log.GUARD_NAME}
     if index >= 0 and other_names:
-        paths |= _find_files_of_other_writers(table, versions[0], entry_paths[: index + 1])
+        paths = paths | _find_files_of_other_writers(table, versions[0], entry_paths[: index + 1])
     try:
         results = table.run_parallel(lambda path: _remove_file(table, path), sorted(paths - needed_paths))
     except PermissionError as error:
@@ -136,7 +136,22 @@ def remove_unneeded_files(table: FileTree, cutoff_time: float) -> VacuumReport:
     sizes = [size for size in results if size is not None]
     unreferenced_paths = _find_unreferenced_files(table, other_names, needed_paths, cutoff_time)
     unreferenced_paths += _find_discarded_files(table, directory_names, latest.version, entry_paths[-1], cutoff_time)
-    return VacuumReport(versions[max(index, 0)], latest.version, len(sizes), sum(sizes), unreferenced_paths)
+    first_version = _find_first_complete_version(table, retained_versions, listed_paths)
+    return VacuumReport(first_version, latest.version, len(sizes), sum(sizes), unreferenced_paths)
+
+
+def _find_first_complete_version(table: FileTree, versions: list[int], listed_paths: set[str]) -> int:
+    """Return the first of versions from which on no file is absent, as after a vacuum with a shorter retention."""
+    table_path = normalize_path(table.resolve_path(""))
+    for version in reversed(versions[1:]):
+        try:
+            paths = _list_paths(table_path, _read_removed_files(table, [log.get_entry_path("", version)]))
+        except FileNotFoundError:  # The version has only a checkpoint.
+            return version
+        unlisted_paths = [path for path in paths - listed_paths if path.startswith(f"{table_path}/")]
+        if not all(table.run_parallel(lambda path: is_present(table, path), unlisted_paths)):
+            return version
+    return versions[0]
 
 
 def _list_state_paths(table: FileTree, table_path: str, versions: list[int]) -> set[str]:
