@@ -43,6 +43,10 @@ One lookup for each row of 20,000 row groups of 10 rows, with a task's settings.
 The subquery becomes a cross product, whose sides DuckDB may exchange, and a scan must keep its order. `substr` of a text was fast only with
 the statistics propagation that tasks disable. So the `CASE` was chosen.
 
+That was not enough at 100,000 row groups in one file, which took 265 s. The cost for each vector still rose with the size of the `CASE`, and
+each step of the search had all elements. For one file, a step now lists only the elements that it can meet. 5,000 row groups with a table of 80,000
+then took 1.8 s instead of 9.3. A query over several such files keeps the full lists.
+
 ## What is not linear
 
 - Each join passes on the attributes of all earlier ones, so n joins that each add a column have n * n / 2 in their plan and their SQL. One `SELECT` with

@@ -123,7 +123,12 @@ def _add_positions(rows_sql: str, group: Sequence[FileSplit]) -> str:
             range(max(split.row_group_end - split.row_group_start - 1 for split in group).bit_length())
         ):
             candidate = f"{_GROUP_NUMBER} + {1 << bit}"
-            choice = f"if({row} >= {_format_lookup(starts, candidate)}, {candidate}, {_GROUP_NUMBER})"
+            if len(group) == 1:  # The search then starts at index 0, so this step meets only odd multiples of its size.
+                number = f"(({_GROUP_NUMBER} - 1) >> {bit + 1}) + 1"
+                start = _format_lookup([*starts[1 << bit :: 2 << bit], starts[-1]], number)
+            else:
+                start = _format_lookup(starts, candidate)
+            choice = f"if({row} >= {start}, {candidate}, {_GROUP_NUMBER})"
             rows_sql = f"(SELECT * REPLACE ({choice} AS {_GROUP_NUMBER}) FROM {rows_sql})"
         shifts = [(key << ROW_INDEX_BITS) - start for key, start in zip(keys, starts, strict=False)]
         position = f"{row} + {_format_lookup(shifts, _GROUP_NUMBER)}"
