@@ -13,5 +13,11 @@ rerun appended again. Bytes alone do not show which module a name belongs to, be
 
 **Rejected.** Storing every class of the program would refuse an unused unpicklable one, and change the job's identity with each edit.
 
-**Still open.** `tests/known_issues/test_saved_models.py` and `test_function_arguments.py` have the expected failures.
-`tests/api/test_pickle_files.py` tests the regression.
+**Fix.** `udf/main_definitions.py` reads the file's opcodes and follows its memo, so it finds exactly the names that loading imports.
+Those definitions are stored with the function, and form `__main__` during each call. A local module that loads one is refused,
+because its cache could give one function the other's copy of a class, for which `isinstance` is false.
+
+**Cost.** Each submission reads the files once more, and parses those that contain `__main__`. Not measured.
+
+**Still open.** A compressed or archived pickle, and the part of a joblib file after its first array, still fail the job
+(`tests/known_issues/test_saved_models.py`). The tests of the fix are in `tests/api/test_pickle_files.py`.

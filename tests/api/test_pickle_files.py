@@ -56,7 +56,8 @@ def run_file_program(directory, definitions, value, body):
 
 
 def test_pickle_of_a_missing_class_does_not_become_null(tmp_path):
-    output = run_file_program(tmp_path, "class Model: pass", "Model()", "return bool(load_file('model.pkl'))")
+    definitions = "class Model: pass\nSAVED = pickle.dumps(Model())\ndel Model"
+    output = run_file_program(tmp_path, definitions, "SAVED", "return bool(pickle.loads(load_file('model.pkl')))")
     assert "AttributeError" in output
 
 
@@ -79,3 +80,40 @@ def test_attribute_error_of_a_row_becomes_null(tmp_path):
 def test_pickle_has_the_classes_of_a_local_module(tmp_path, value, body):
     (tmp_path / "labels.py").write_text(LABELS_MODULE)
     assert run_file_program(tmp_path, "from labels import Key, Label, get_word", value, body) == "[True, True]"
+
+
+MODEL_PROGRAM = """
+import functools, pathlib, pickle, sys, threading, partita, pyarrow as pa
+def double_value(value): return 2 * value
+class Model:
+    def __init__(self): self.transform = double_value
+    def predict(self, value): return self.transform(value) + (type(self) is Model)
+class Unused:
+    lock = threading.Lock()
+@functools.cache
+def load_model(): return pickle.loads(pathlib.Path(partita.get_file_path("model.pkl")).read_bytes())
+def predict_batch(batch): return {"value": [load_model().predict(value) for value in batch[0].to_pylist()]}
+def read_values(file):
+    yield (0,)
+    yield (load_model().predict(1),)
+pathlib.Path("model.pkl").write_bytes(pickle.dumps(Model(), int(sys.argv[1])))
+with partita.connect(slots=1) as session:
+    session.create_function("predict", lambda key: load_model().predict(key), ["BIGINT"], "BIGINT", files=["model.pkl"])
+    rows = session.sql("SELECT predict(range) AS value FROM range(3)").map_batches(predict_batch, files=["model.pkl"])
+    print(sorted(rows.to_arrow()[0].to_pylist()))
+    rows = session.read_files("model.pkl", read_values, pa.schema({"value": pa.int64()}), files=["model.pkl"])
+    print(sorted(rows.to_arrow()[0].to_pylist()))
+"""
+
+
+@pytest.mark.parametrize("protocol", ["2", "5"])
+def test_function_loads_a_file_that_names_definitions_of_the_main_program(tmp_path, protocol):
+    output = subprocess.check_output([sys.executable, "-c", MODEL_PROGRAM, protocol], cwd=tmp_path)
+    assert output == b"[3, 7, 11]\n[0, 3]\n"
+
+
+def test_module_cannot_cache_one_functions_copy_of_a_class(tmp_path):
+    (tmp_path / "models.py").write_text("import pickle\ndef load_model(path): return pickle.load(open(path, 'rb'))")
+    body = "return bool(models.load_model(partita.get_file_path('model.pkl')))"
+    output = run_file_program(tmp_path, "import models\nclass Model: pass", "Model()", body)
+    assert "Move that definition into a module" in output

@@ -14,7 +14,7 @@ import time
 import traceback
 import zoneinfo
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -155,6 +155,13 @@ def call_in_decimal_context(context: decimal.Context, function: Callable[..., An
             for name in _DECIMAL_CONTEXT_FIELDS:
                 setattr(context, name, getattr(replacement, name))
         decimal.setcontext(previous_context)
+
+
+def iterate_with_wrapper(wrapper: Callable[..., Any], generator: Callable[[Any], Any], file: object) -> Iterator[Any]:
+    """Runs each step of generator as wrapper(function, *arguments)."""
+    items, end = check_result(iter, wrapper(generator, file)), object()
+    while (item := wrapper(next, items, end)) is not end:
+        yield item
 
 
 def register_files(function: PythonFunction, file_paths: dict[str, str]) -> None:

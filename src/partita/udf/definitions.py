@@ -24,8 +24,13 @@ from partita.model.plan import Column
 from partita.model.requirements import PYTHON_VERSION
 from partita.model.resources import check_resources
 from partita.model.units import convert_duration, convert_size
-from partita.udf.calls import call_in_decimal_context, check_result
+from partita.udf.calls import call_in_decimal_context, iterate_with_wrapper
 from partita.udf.function_files import read_function_file
+from partita.udf.main_definitions import (
+    call_with_main_definitions,
+    find_main_definitions,
+    iterate_with_main_definitions,
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -99,9 +104,8 @@ def build_sql_function(
     if isinstance(parameter_types, str) or not parameter_types:
         raise UsageError(f"function {name} needs a list of at least one parameter type, such as ['VARCHAR']")
     return_type = return_type or _get_annotated_type(function, "return")
-    return _build_function(
-        name, kind, tuple(parameter_types), return_type, _bind_decimal_context(function), file_paths, options
-    )
+    function = _bind_context(function, file_paths)
+    return _build_function(name, kind, tuple(parameter_types), return_type, function, file_paths, options)
 
 
 def build_batch_function(
@@ -122,9 +126,8 @@ def build_batch_function(
             )
     output_columns = columns if schema is None else describe_arrow_schema(connection, schema)
     parameter_type, return_type = _format_row_type(columns), f"{_format_row_type(output_columns)}[]"
-    return _build_function(
-        name, "batch", (parameter_type,), return_type, (_bind_decimal_context(function), schema), file_paths, options
-    )
+    value = _bind_context(function, file_paths), schema
+    return _build_function(name, "batch", (parameter_type,), return_type, value, file_paths, options)
 
 
 def build_generator_function(
@@ -137,7 +140,7 @@ def build_generator_function(
 ) -> PythonFunction:
     """columns describe schema, a pyarrow.Schema."""
     return_type = f"{_format_row_type(columns)}[]"
-    value = _bind_decimal_context(generator, iterate_in_decimal_context), schema
+    value = _bind_context(generator, file_paths, is_generator=True), schema
     return _build_function(name, "generator", (), return_type, value, file_paths, options)
 
 
@@ -155,17 +158,22 @@ def iterate_in_decimal_context(
     context: decimal.Context, generator: Callable[[Any], Any], file: object
 ) -> Iterator[Any]:
     """Stored function code refers to this by name. Runs each step of generator in context."""
-    items, end = check_result(iter, call_in_decimal_context(context, generator, file)), object()
-    while (item := call_in_decimal_context(context, next, items, end)) is not end:
-        yield item
+    return iterate_with_wrapper(functools.partial(call_in_decimal_context, context), generator, file)
 
 
-def _bind_decimal_context(
-    function: Callable[..., Any], wrapper: Callable[..., Any] = call_in_decimal_context
+def _bind_context(
+    function: Callable[..., Any], file_paths: Sequence[Path], *, is_generator: bool = False
 ) -> Callable[..., Any]:
+    """Adds the program's decimal context, and the definitions of __main__ that the files name."""
+    wrapper: Callable[..., Any]
     (context := decimal.getcontext().copy()).clear_flags()
-    is_default = repr(context) == repr(_DEFAULT_DECIMAL_CONTEXT)
-    return function if is_default else functools.partial(wrapper, context, function)
+    if repr(context) != repr(_DEFAULT_DECIMAL_CONTEXT):
+        wrapper = iterate_in_decimal_context if is_generator else call_in_decimal_context
+        function = functools.partial(wrapper, context, function)
+    if definitions := find_main_definitions(file_paths):
+        wrapper = iterate_with_main_definitions if is_generator else call_with_main_definitions
+        function = functools.partial(wrapper, definitions, function)
+    return function
 
 
 def _build_function(
