@@ -45,7 +45,7 @@ the statistics propagation that tasks disable. So the `CASE` was chosen.
 
 That was not enough at 100,000 row groups in one file, which took 265 s. The cost for each vector still rose with the size of the `CASE`, and
 each step of the search had all elements. For one file, a step now lists only the elements that it can meet. 5,000 row groups with a table of 80,000
-then took 1.8 s instead of 9.3. A query over several such files keeps the full lists.
+then took 1.8 s instead of 9.3, and the job 80 s, against 9 s in DuckDB. A query over several such files keeps the full lists.
 
 ## What is not linear
 
