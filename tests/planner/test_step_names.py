@@ -68,3 +68,14 @@ def test_error_names_only_the_statement_that_can_raise_it():
         "COPY (SELECT s::INTEGER AS v FROM t) TO 'o' (FORMAT parquet)"
     )
     assert "failed: in COPY (line 2): Conversion Error" in run_command("run", "job.sql", exit_code=1).stderr
+
+
+def test_names_stay_short_if_many_projections_redefine_a_column_named_key():
+    value = "CASE WHEN key LIKE '%{0}' THEN replace(key, '{0}', '') ELSE key END"
+    steps = "".join(f", s{index + 1} AS (SELECT {value.format(index)} AS key FROM s{index})" for index in range(8))
+    _, plan = list_step_names(
+        f"COPY (WITH s0 AS (SELECT text AS key FROM 'x.parquet'){steps} SELECT key, count(*) FROM s8 GROUP BY key) "
+        "TO 'o' (FORMAT parquet)"
+    )
+    (name,) = (name for exchange in plan.exchanges for name in exchange.key_names.values())
+    assert name.startswith("CASE WHEN") and len(name) <= 200

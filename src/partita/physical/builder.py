@@ -108,7 +108,7 @@ from partita.physical.scan_limits import drop_limits_of_shared_sources, plan_sca
 from partita.physical.steps import (
     StepPlanner,
     add_write_steps,
-    describe_expression,
+    describe_expressions,
     list_fallible_labels,
     name_operator,
 )
@@ -298,8 +298,9 @@ class StageBuilder:
             case "hash":
                 routing_key = format_hash_routing_key(key.sql for key in shuffle.keys)
                 exchange = Exchange("hash", columns, routing_key, bucket_count, size_bytes, shuffle.hot_key_filter)
-                reported_keys = (key for key in shuffle.keys if key in attributes and not is_internal_key(key))
-                key_names = {key.sql: describe_expression(key, shuffle) for key in reported_keys}
+                reported_keys = [key for key in shuffle.keys if key in attributes and not is_internal_key(key)]
+                names = describe_expressions(reported_keys, shuffle)
+                key_names = {key.sql: name for key, name in zip(reported_keys, names, strict=True)}
                 return msgspec.structs.replace(exchange, key_names=key_names)
             case "prehashed":
                 return Exchange(

@@ -1,8 +1,9 @@
 """Names the steps of a stage, bounds their row counts, and adds the probes that count their rows."""
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace as replace_fields
+from functools import cache
 
 from msgspec.structs import replace
 
@@ -133,7 +134,7 @@ def _list_rejecting_predicates(root: Operator) -> Iterator[str]:
     for expression in (node for mark in marks for node in walk_expression(mark)):
         match expression:
             case Call("NOT", [Call("COALESCE", [predicate, _])]):
-                yield describe_expression(predicate, root)
+                yield from describe_expressions([predicate], root)
 
 
 def _may_skip_rows(operator: Operator, child_index: int) -> bool:
@@ -153,23 +154,21 @@ def _derive_bound(operator: Operator) -> Bound:
 def _describe_operands(operator: Operator) -> str:
     match operator:
         case Filter():
-            return " AND ".join(describe_expression(item, operator) for item in operator.predicates)
+            return " AND ".join(describe_expressions(operator.predicates, operator))
         case Join():
             keys = [f"{key.left.name} = {key.right.name}" for key in operator.keys]
-            return " AND ".join([*keys, *(describe_expression(item, operator) for item in operator.conditions)])
+            return " AND ".join([*keys, *describe_expressions(operator.conditions, operator)])
         case Aggregate() | TopK():
-            return ", ".join(describe_expression(key, operator) for key in operator.keys)
+            return ", ".join(describe_expressions(operator.keys, operator))
     return ""
 
 
 def _describe_merged_filter(operator: Filter) -> str:
     """The predicates of several statements run together, so that the reader can apply them, and share one row count."""
     texts: dict[str, list[str]] = {}
-    for predicate in operator.predicates:
+    for predicate, text in zip(operator.predicates, describe_expressions(operator.predicates, operator), strict=True):
         labels = list_labels([replace_fields(operator, predicates=(predicate,))])
-        texts.setdefault("".join(f" in {label}" for label in labels[:1]), []).append(
-            describe_expression(predicate, operator)
-        )
+        texts.setdefault("".join(f" in {label}" for label in labels[:1]), []).append(text)
     return ", and ".join(" AND ".join(items)[:_MAX_DETAIL_LENGTH] + suffix for suffix, items in texts.items())
 
 
@@ -186,9 +185,17 @@ def _collect_definitions(root: Operator) -> dict[Attribute, Expression]:
     return {key: value for item in projections for key, value in item.definitions.items()}
 
 
-def describe_expression(expression: Expression, root: Operator) -> str:
+def describe_expressions(expressions: Iterable[Expression], root: Operator) -> list[str]:
     """Approximates the user's text: no column that the optimizer has added, and no casts of constants."""
     definitions = _collect_definitions(root)
+
+    @cache
+    def describe_attribute(attribute: Attribute) -> Literal:
+        """Truncates each definition, because a chain of them that use a column twice has an exponential text."""
+        call = definitions.get(attribute)
+        if isinstance(call, Call) and attribute.name in (call.name, "key", "is_accepted", "measure"):
+            return Literal(_format_expression(restore_names(call)), attribute.type)
+        return Literal(attribute.name, attribute.type)
 
     def restore_names(value: Expression) -> Expression:
         match value:
@@ -200,18 +207,13 @@ def describe_expression(expression: Expression, root: Operator) -> str:
                 match definitions.get(attempt) if isinstance(attempt, Attribute) else None:
                     case Call("TRY", [Call("struct_pack", [attempted])]):
                         return restore_names(attempted)
-        if not isinstance(value, Attribute):
-            return substitute_attributes(value, {item: restore_names(item) for item in find_attributes(value)})
-        if isinstance(call := definitions.get(value), Call) and value.name in (
-            call.name,
-            "measure",
-            "key",
-            "is_accepted",
-        ):
-            return restore_names(call)
-        return Literal(value.name, value.type)
+        return substitute_attributes(value, {item: describe_attribute(item) for item in find_attributes(value)})
 
-    text = restore_names(expression).sql
+    return [_format_expression(restore_names(expression)) for expression in expressions]
+
+
+def _format_expression(expression: Expression) -> str:
+    text = expression.sql
     while _CAST_CONSTANT.search(text):
         text = _CAST_CONSTANT.sub(r"\1", text)
-    return re.sub(r'"(\w+)"\(', r"\1(", text)
+    return re.sub(r'"(\w+)"\(', r"\1(", text)[:_MAX_DETAIL_LENGTH]
