@@ -168,6 +168,7 @@ def test_native_object_from_the_clock_is_refused(tmp_path, source):
         ("", "import gc, numpy; gc.disable(); numpy.random.seed(1); time.sleep(0)", "numpy.setdiff1d([1], []).size"),
         ("", "import threading; previous = threading.stack_size(1 << 24)", "threading.stack_size(1 << 24)"),
         ("", "import pyarrow; table = pyarrow.table({'a': [1]}); copy = table.set_column(0, 'b', [[2]])", "len(table)"),
+        ("", "time.sleep(0)", "time.sleep(0) or 1"),
         ("", "import pyarrow; pyarrow.set_cpu_count(1)", "pyarrow.scalar(1).as_py()"),
         ("socket.setdefaulttimeout(5)\ndef get(): return socket.getdefaulttimeout()", "", "rules.get()"),
         (f"{VOCABULARY}vocabulary.is_stop = True", "", "rules.vocabulary.is_stop"),

@@ -6,6 +6,7 @@ import inspect
 import operator
 import re
 import sys
+import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from contextlib import suppress
@@ -167,6 +168,8 @@ def _is_native_descriptor(value: Any) -> bool:
 
 def _may_be_native_getter(value: Any) -> bool:
     """Whether it is a native function that is not known to require an argument."""
+    if value is time.sleep:  # Python 3.11 has no signature for it.
+        return False
     try:
         return _is_native_function(value) and bool(inspect.signature(value).bind())
     except (TypeError, ValueError) as error:  # ValueError: it has no signature.
