@@ -191,7 +191,7 @@ def test_missing_obstore_is_named(workspace, url, tmp_path):
 def test_outage_during_planning_is_no_bad_file(workspace, url, proxy):
     proxy.add_fault("GET .*/0.parquet", 503, float("inf"))
     result = finish_command(start_command(*get_arguments(workspace, url, "--max-bad-files", 3, "--stall-timeout", 1)))
-    assert result.exit_code not in (0, 3)
+    assert result.exit_code == 5
     assert f"{url}/pages/0.parquet: Remote I/O error: the object store is unavailable (503" in result.stderr
     assert f") at {CLIENT_ENVIRONMENT['AWS_ENDPOINT_URL']}" in result.stderr
 

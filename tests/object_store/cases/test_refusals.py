@@ -9,7 +9,9 @@ import pytest
 from partita.files.s3 import client, revocable_requests
 from partita.storage.delta.request_log import RequestLog
 from partita.storage.posix import PosixStorage
+from tests.support import object_store
 from tests.support.command import run_command, write_pages
+from tests.support.delta import assert_table_equals
 from tests.support.object_store import BUCKET, get_key, put_object, read_object
 
 
@@ -27,6 +29,31 @@ def test_refused_head_request_gets_its_cause_from_a_read(url, proxy):
     proxy.add_fault("HEAD|GET", 400, float("inf"))
     with pytest.raises(PermissionError, match="400, InvalidRequest"):
         client.read_info(f"{url}/pages.parquet")
+
+
+def test_head_request_with_status_400_is_an_outage_if_a_read_succeeds(url, proxy):
+    put_object(f"{url}/pages.parquet", b"content")
+    proxy.add_fault("HEAD", 400)
+    with pytest.raises(OSError, match=r"the object store is unavailable \(400\)"):
+        client.read_info(f"{url}/pages.parquet")
+
+
+@pytest.mark.parametrize("code", ["ThrottlingException", "KMS.ThrottlingException", "RequestTimeoutException"])
+def test_transient_code_with_status_400_is_an_outage(url, proxy, monkeypatch, code):
+    monkeypatch.setitem(object_store._ERROR_CODES, 400, code)
+    proxy.add_fault("", 400, float("inf"))
+    with pytest.raises(OSError, match=rf"the object store is unavailable \(400, {code}\)"):
+        client.read_info(f"{url}/pages.parquet")
+
+
+def test_job_commits_after_throttling_with_status_400(query, url, proxy, tmp_path, monkeypatch):
+    monkeypatch.setitem(object_store._ERROR_CODES, 400, "ThrottlingException")
+    put_object(f"{url}/pages.parquet", (tmp_path / "pages.parquet").read_bytes())
+    (tmp_path / "job.sql").write_text(f"COPY (FROM '{url}/pages.parquet') TO '{url}/table' (FORMAT parquet)")
+    faults = [proxy.add_fault(item, 400) for item in ("GET .*/pages.parquet", "PUT .*/part-", r"POST .*/0+\.json")]
+    run_command("run", "job.sql", "--slots=1", "--output-format=delta", cwd=tmp_path)
+    assert not any(fault.count for fault in faults)
+    assert_table_equals(f"{url}/table", query)
 
 
 @pytest.mark.parametrize("pattern", ["HEAD", r"POST .*\?uploadId"])

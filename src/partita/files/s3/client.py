@@ -51,15 +51,19 @@ _REFUSALS = {
 """By a pattern of obstore's message."""
 _INVALID_KEY = re.compile(r"empty path segment|illegal character sequence")
 _PERMANENT_STATUS = re.compile(r"status code: (400|405|411|413|414|431|501) ")
-_TRANSIENT_CODE = re.compile(r"Code>(RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch|InvalidPart)<")
-"""These have the status 400, but result from a slow or damaged transfer, or from an upload's abort."""
+_TRANSIENT_CODE = re.compile(
+    r"<Code>([\w.]*(Throttl|SlowDown|TooManyRequests|Timeout|Internal|Unavailable)\w*|PriorRequestNotComplete"
+    r"|(Request|Bandwidth)LimitExceeded|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch|InvalidPart)<"
+)
+"""These can have the status 400, but result from a rate limit or an outage, as of a bucket's key service, from a slow
+or damaged transfer, or from an upload's abort."""
 _TIMEOUT = re.compile(r"TimedOut|TimeoutError")
 _READ_TIMEOUT_SECONDS = 60
 _MAX_RETRY_SECONDS = 50
 _CLEANUP_SECONDS = 0.1
 OUTAGE_TEXT = "the object store is unavailable"
 _CAUSE = re.compile(
-    r"(?<=status code: )\d+|(?<=<Code>)\w+|(?<=\(code: )\w+|Connection re\w+|TimedOut|dns error|IncompleteBody"
+    r"(?<=status code: )\d+|(?<=<Code>)[\w.]+|(?<=\(code: )\w+|Connection re\w+|TimedOut|dns error|IncompleteBody"
 )
 
 
@@ -145,7 +149,7 @@ def read_info(url: str) -> ObjectInfo:
         return any_keys.read_info(url)
     except _UnexplainedRefusalError:
         read_latest(url, 0, 1)  # Unlike that of HEAD, its response has a body, which names the cause.
-        raise
+        raise OSError(errno.EREMOTEIO, _describe_outage("400"), url) from None  # The cause has ended.
 
 
 def read_range(url: str, version: ObjectVersion, start: int, end: int) -> memoryview:
@@ -298,17 +302,21 @@ def translate_error(url: str, error: Exception) -> Exception:
         return _InvalidKeyError(errno.EACCES, reason, url)
     if _PERMANENT_STATUS.search(message) and not _TRANSIENT_CODE.search(message):
         reason = f"the server refuses the request ({cause}). Check the URL, the AWS_* variables and the bucket's limits"
-        return (PermissionError if "<Code>" in message else _UnexplainedRefusalError)(errno.EACCES, reason, url)
+        return (_UnexplainedRefusalError if cause == "400" else PermissionError)(errno.EACCES, reason, url)
     if isinstance(error, FileNotFoundError) and "NoSuchUpload" not in message:
         return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), url)
     if isinstance(error, PreconditionError):
         return VersionMismatchError(url, REPLACEMENT_TEXT)
-    endpoint = get_endpoint() or "Amazon S3"  # check_variables has refused one with credentials.
     error_type = _TruncatedResponseError if "kind: Body" in message else OSError
-    reason = f"{os.strerror(errno.EREMOTEIO)}: {OUTAGE_TEXT} ({cause}) at {endpoint}"
+    reason = _describe_outage(cause)
     if _TIMEOUT.search(message):
         _last_timeout.raised_at, _last_timeout.reason = time.monotonic(), reason
     return error_type(errno.EREMOTEIO, reason, url)
+
+
+def _describe_outage(cause: str) -> str:
+    endpoint = get_endpoint() or "Amazon S3"  # check_variables has refused one with credentials.
+    return f"{os.strerror(errno.EREMOTEIO)}: {OUTAGE_TEXT} ({cause}) at {endpoint}"
 
 
 @functools.cache
