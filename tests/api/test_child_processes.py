@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from partita.execution.moosefs_checksums import _query_digests
+
 
 def wait_in_child() -> None:
     time.sleep(10)
@@ -47,3 +49,15 @@ def test_attempt_is_repeated_only_if_the_signal_may_have_killed_a_child(session,
     session.create_function("signal_process_group", signal_process_group)
     result = session.sql(f"SELECT signal_process_group('{tmp_path}/marker', {has_child}) AS outcome").to_arrow()
     assert result["outcome"].to_pylist() == [expected]
+
+
+def test_executor_survives_the_signal_after_its_own_programs(session, tmp_path):
+    def signal_after_program(marker_path: str, has_child: bool) -> str:
+        if has_child:
+            subprocess.run(["true"], check=True)
+        _query_digests(Path(marker_path))
+        return signal_process_group(marker_path, False)
+
+    session.create_function("signal_after_program", signal_after_program)
+    queries = (f"SELECT signal_after_program('{tmp_path}/{flag}', {flag}) AS outcome" for flag in (False, True))
+    assert [session.sql(query).to_arrow()["outcome"][0].as_py() for query in queries] == ["continued", "repeated"]

@@ -10,6 +10,7 @@ import subprocess
 import zlib
 from pathlib import Path
 
+from partita.files.posix.programs import run_program
 from partita.model.errors import StorageUnavailableError
 
 CHUNK_BYTES = 64 << 20
@@ -58,8 +59,8 @@ class BlockChecksums:
 def _query_digests(path: Path) -> list[list[bytes]]:
     """Returns the digests of each chunk's valid copies, or no chunk on failure. An unreachable copy's is empty."""
     try:
-        result = subprocess.run([_PROGRAM, "-c", path], capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)
+        output = run_program([_PROGRAM, "-c", path], _TIMEOUT_SECONDS)
     except (OSError, subprocess.SubprocessError):
         return []
-    _, *chunks = _CHUNK_HEADING.split(result.stdout.removeprefix(bytes(path)))
+    _, *chunks = _CHUNK_HEADING.split(output.removeprefix(bytes(path)))
     return [_VALID_COPY.findall(chunk) for chunk in chunks]

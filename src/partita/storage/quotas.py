@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from partita.files.posix.file_systems import find_mount, read_mount_table
+from partita.files.posix.programs import run_program
 from partita.storage import layout
 from partita.storage.cleanup import remove_entries
 from partita.storage.interface import Storage, translate_storage_errors
@@ -22,8 +23,8 @@ def has_byte_quota(directory: Path) -> bool | None:
         if mount is None or not mount.has_moosefs_name or "/" in mount.source.rstrip("/"):
             return None  # A mount of a subdirectory cannot see the quotas above it.
         paths = [path for path in (directory, *directory.parents) if path.is_relative_to(mount.mount_point)]
-        result = subprocess.run(["mfsgetquota", *paths], capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)
-        return len(_UNLIMITED_QUOTA.findall(result.stdout)) != 3 * len(paths)
+        output = run_program(["mfsgetquota", *paths], _TIMEOUT_SECONDS)
+        return len(_UNLIMITED_QUOTA.findall(output)) != 3 * len(paths)
     return None
 
 

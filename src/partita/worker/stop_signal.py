@@ -1,10 +1,10 @@
 """Lets an executor survive a SIGTERM to its process group, while its functions can still terminate their children."""
 
 import os
-import resource
 import signal
-from contextlib import suppress
 from functools import partial
+
+from partita.files.posix.programs import has_started_other_child
 
 
 def handle_stop_signal() -> None:
@@ -20,16 +20,9 @@ def handle_stop_signal() -> None:
 
 def _exit_if_children_exist(*_: object) -> None:
     """The signal may have killed a function's child, so the attempt must commit neither its result nor its error."""
-    if _has_started_child():
+    if has_started_other_child():
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         os.kill(os.getpid(), signal.SIGTERM)
-
-
-def _has_started_child() -> bool:
-    with suppress(ChildProcessError):
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return True
-    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss > 0
 
 
 def _reset_handler() -> None:
