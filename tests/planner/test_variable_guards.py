@@ -180,3 +180,12 @@ def test_check_sees_all_elements_of_a_list_that_a_constant_term_reads():
     with pytest.raises(PermanentTaskError, match="DuckDB casts or checks other columns"):
         run_script(format_script(query, 1).replace("COPY", variable))
     assert_matches_duckdb(format_script(query.replace("1400", "id + 1400"), 1).replace("COPY", variable))
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "TEMP TABLE"])
+def test_macro_that_only_a_default_calls_is_not_needed(kind):
+    setup = f"""CREATE MACRO get_id() AS 2;
+        CREATE {kind} blocked("the id" INT DEFAULT get_id(), reason VARCHAR COLLATE nocase DEFAULT 'Spam');
+        INSERT INTO blocked(reason) VALUES ('Old');"""
+    query = f"""SELECT id FROM {PRICES} JOIN blocked ON id = "the id" WHERE id > {FIRST} AND reason = 'old'"""
+    assert_matches_duckdb(setup + format_script(query, 1))

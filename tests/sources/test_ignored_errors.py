@@ -52,6 +52,13 @@ def test_invalid_row_is_dropped_as_in_duckdb(query, expected):
     assert run_query(query, VIEW) == duckdb.connect().execute(VIEW + query).fetchall() == [(expected,)]
 
 
+@pytest.mark.parametrize("value", ["3", "{'b': 3}"])
+def test_join_with_an_input_of_one_column_runs(value):
+    duckdb.connect().execute(f"COPY (SELECT {value} AS item) TO 'blocked.parquet'")
+    key = "item" if value == "3" else "item.b"
+    assert run_query(f"SELECT sum(b) FROM t ANTI JOIN 'blocked.parquet' ON b = {key}", VIEW) == [(8,)]
+
+
 @pytest.mark.parametrize(
     "query",
     [

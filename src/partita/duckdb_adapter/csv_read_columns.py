@@ -101,7 +101,8 @@ def _explain_reads(query: str, plan: Json, sources: Mapping[str, Source], binder
             if source := sources.get(table):
                 columns |= {key: (table, c) for key, (c, _) in items.items() if c not in source.generated_column_names}
             types = format_type_struct(Column(key, sql_type) for key, (_, sql_type) in items.items())
-            options = {"auto_detect": "false", "columns": types}
+            # With one column, read_json would open the file to detect whether it has records.
+            options = {"auto_detect": "false", "columns": types} | ({} if source else {"records": "true"})
             reader = format_function_call("csv" if source else "json", format_path_list(["unread"]), options)
             aliases = ", ".join(quote_identifier(column_name) for column_name, _ in items.values())
             kind = "TEMP VIEW" if catalog == "temp" else "VIEW"

@@ -70,10 +70,7 @@ def build_variable_guard(
     if not (sources := {name: source for name, source in sources.items() if source.casts_text}):
         return None
     table_names = {*map(fold_case, scans.values()), *(name for item in references for name in item.table_names)}
-    tables = binder.run_statement(
-        "SELECT table_name, sql FROM system.duckdb_tables() WHERE database_name IN ('memory', 'temp') ORDER BY ALL"
-    )
-    statements = (*(text for name, text in tables if fold_case(name) in table_names), *(d.sql for d in definitions))
+    statements = (*_list_table_statements(table_names, binder), *(item.sql for item in definitions))
     readings = _describe_readings(scans, sources, query.reader_casts, query.read_columns)
     client_variables = _list_client_variables(variables, references, binder)
     folded_names = set(_list_folded_placeholders(plan))
@@ -109,6 +106,25 @@ def find_changed_reading(encoded_query: str, texts: Sequence[str | None], binder
                 f"than Partita planned before the job ran. {_ADVICE}"
             )
     return None
+
+
+def _list_table_statements(table_names: Collection[str], binder: Binder) -> list[str]:
+    """Omits each DEFAULT, which no query reads and which may call a macro that the query does not use."""
+    condition = "database_name IN ('memory', 'temp')"
+    binder.run_statement("BEGIN")
+    try:
+        for catalog, table, column in binder.run_statement(
+            "SELECT database_name, table_name, column_name FROM system.duckdb_columns() "
+            f"WHERE {condition} AND NOT internal AND column_default IS NOT NULL"
+        ):
+            name = f"{quote_identifier(catalog)}.main.{quote_identifier(table)}"
+            binder.run_statement(f"ALTER TABLE {name} ALTER COLUMN {quote_identifier(column)} DROP DEFAULT")
+        rows = binder.run_statement(
+            f"SELECT table_name, sql FROM system.duckdb_tables() WHERE {condition} ORDER BY ALL"
+        )
+    finally:
+        binder.run_statement("ROLLBACK")
+    return [text for name, text in rows if fold_case(name) in table_names]
 
 
 def _remove_statistics(source: Source) -> Source:
