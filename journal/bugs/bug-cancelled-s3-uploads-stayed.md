@@ -13,4 +13,6 @@ restored.
 **Limit.** The uploads of a job that wrote its manifest but no entry stay until the log has the version. Its entry may have been lost, and be
 restored.
 
+An upload that is in flight at the cancellation stays until `gc` selects the job again, which is after its retention period.
+
 **Test.** `tests/object_store/cases/test_uncommitted_uploads.py`.

@@ -158,7 +158,7 @@ def check_ticket(store: JobStore, history: JobHistory) -> None:
         raise PlanningError(
             f"the job's ticket {_get_ticket_path(store, history)} is absent or a copy. Either the job has ended since "
             "the backup from which its storage directory was restored, or someone has moved, removed or restored the "
-            "ticket or that directory. To write the output, resume the job."
+            "ticket or that directory, or changed their owner. To write the output, resume the job."
         )
 
 
