@@ -17,8 +17,8 @@ a SIGKILL in a job's load, and a SIGKILL or an exception in its publication, eac
 | **A marker for the duration of the job's recovery** | Built. A recovery repeats the load, the verification and the commit, so it reaches a deterministic crash again. |
 
 A recovery lasts until the job waits only for workers or for a retry. It costs three lookups, a creation and a removal, and only in the first minute after a takeover or with several schedulers.
-A second marker follows until a task of the job commits, for a signal that comes only with the dispatch. Every waiting job has it and an operator's restart leaves it,
-so it has its own count, and a limit of 20. Counting every takeover instead would cost each one a listing of the job directory.
+A second marker follows until a task of the job commits, for a signal that comes only with the dispatch. Every waiting job has it, and a kill from outside leaves it,
+so it has its own count, and a limit of 20. A driver that gets SIGTERM removes it. Counting every takeover instead would cost each one a listing of the job directory.
 
 ## Rules
 

@@ -134,3 +134,16 @@ def test_job_whose_dispatch_kills_each_driver_fails(cluster: Cluster, job: Fault
         worker.kill()
     cluster.start_driver()
     assert "20 times without progress" in cluster.wait_for_job(store).failure_message
+
+
+def test_stopped_driver_leaves_no_crash_marker(cluster: Cluster, job: FaultJob) -> None:
+    first_driver = cluster.start_driver()
+    first_driver.wait_for_log("became the active driver")
+    first_driver.kill()
+    store = cluster.submit_script(job.script, SETTINGS)
+    directory = Path(cluster.storage.resolve_path(store.job_directory))
+    driver = cluster.start_driver()
+    wait_until((directory / job_crashes.DISPATCH_NAME).exists, "the recovery ends", timeout=30)
+    driver.process.terminate()
+    assert driver.process.wait(30) == 0
+    assert list(directory.glob("crash-*")) == []

@@ -19,13 +19,14 @@ from partita.scheduler.run import JobRun
 from partita.storage.committer import fail_job
 from partita.storage.interface import Storage, is_present
 from partita.storage.job_store import JobStore
+from partita.storage.submission import list_open_job_ids
 
 _MAX_EXCEPTION_COUNT = 3
 """A new scheduler rebuilds its state, which cures an error that depends on timing."""
 _MAX_CRASH_COUNT = 6
 """For signals, which can also come from another job or from outside."""
 _MAX_DISPATCH_CRASH_COUNT = 20
-"""For those after the recovery, which include an operator's restarts."""
+"""For those after the recovery, which every waiting job shares."""
 _MAX_MESSAGE_LENGTH = 800
 _EXCEPTION_NAME = "crash-exception"
 RECOVERY_NAME = "crash-recovery"
@@ -59,6 +60,13 @@ def set_marker(store: JobStore, name: str, is_running: bool) -> None:
     with suppress(PartitaError, OSError):
         change_marker = store.storage.create_empty_file if is_running else store.storage.remove_file
         change_marker(f"{store.job_directory}/{name}")
+
+
+def remove_dispatch_markers(storage: Storage) -> None:
+    """For a driver that is asked to stop, which is no crash. Includes the markers of its further schedulers."""
+    with suppress(PartitaError, OSError):
+        for job_id in list_open_job_ids(storage):
+            set_marker(JobStore(storage, job_id), DISPATCH_NAME, False)
 
 
 def count_crashes(store: JobStore) -> CrashSummary:

@@ -26,6 +26,7 @@ from partita.control.process import (
 from partita.driver.active_driver import ActiveDriver
 from partita.driver.coordinator import Coordinator
 from partita.driver.election import Election
+from partita.driver.job_crashes import remove_dispatch_markers
 from partita.driver.quota_monitor import monitor_quota
 from partita.driver.selector import WorkerThrottlingSelector
 from partita.driver.server import ControlServer
@@ -94,7 +95,9 @@ class DriverNode:
         await stop_requested.wait()
         if self.coordinator is not None:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self.coordinator.driver.wait_for_storage_commands(), _SHUTDOWN_SECONDS)
+                async with asyncio.timeout(_SHUTDOWN_SECONDS):
+                    await self.coordinator.driver.wait_for_storage_commands()
+                    await run_in_thread(remove_dispatch_markers, self._storage)
 
     async def _serve_epochs(self) -> None:
         # While a failed mount is replaced, a retry would create the directory on the disk below the mount point.
