@@ -79,3 +79,12 @@ def test_names_stay_short_if_many_projections_redefine_a_column_named_key():
     )
     (name,) = (name for exchange in plan.exchanges for name in exchange.key_names.values())
     assert name.startswith("CASE WHEN") and len(name) <= 200
+
+
+def test_error_of_the_output_names_no_earlier_statement():
+    duckdb.execute("COPY (SELECT 1 AS a, repeat('x', 300) AS text) TO 'x.parquet'")
+    Path("job.sql").write_text(
+        "CREATE TABLE t AS SELECT a + 1 AS v, text FROM 'x.parquet';\n"
+        "COPY (FROM t WHERE text <> '') TO 'o' (FORMAT parquet, PARTITION_BY (text))"
+    )
+    assert "failed: the PARTITION_BY directory" in run_command("run", "job.sql", exit_code=1).stderr

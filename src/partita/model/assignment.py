@@ -120,3 +120,5 @@ class AttemptFailure(Record, frozen=True, omit_defaults=True):
     """Of a BadFileError."""
     is_spill_limit: bool = False
     """Of a SpillLimitError."""
+    is_output_value: bool = False
+    """Of an OutputValueError."""

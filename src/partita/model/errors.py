@@ -26,6 +26,10 @@ class PermanentTaskError(PartitaError):
     """A retry would fail in the same way (an SQL error, for example), so the job fails."""
 
 
+class OutputValueError(PermanentTaskError):
+    """The output cannot store a value, whichever statement has computed it."""
+
+
 class InputFileError(PermanentTaskError):
     """An input file is missing, changed or corrupt. A faulty mount can give that impression, so retries confirm it."""
 

@@ -496,7 +496,7 @@ class JobRun:
                 self._fallback_reason = reason
             case retry_policy.Fail(message):
                 stage = self.graph.plan.stages[task.task_set.plan_index] if task.task_set.kind == "query" else None
-                if stage and stage.statement_labels:
+                if stage and stage.statement_labels and not (failure and failure.is_output_value):
                     labels = stage.fallible_statement_labels if failure and failure.kind == "permanent" else ()
                     message = f"in {' or '.join(labels or stage.statement_labels)}: {message}"
                 fail_job = self.fail if task.task_set.may_complete_run else self._fail_after_publication

@@ -273,7 +273,9 @@ def _describe_failure(error: Exception, store: JobStore) -> AttemptFailure:
             }
     log = _make_encodable(traceback.format_exc())
     is_spill_limit = isinstance(error, errors.SpillLimitError)
-    return AttemptFailure(kind, _make_encodable(message), path, log, byte_range, defects, is_spill_limit)
+    is_output_value = isinstance(error, errors.OutputValueError)
+    message = _make_encodable(message)
+    return AttemptFailure(kind, message, path, log, byte_range, defects, is_spill_limit, is_output_value)
 
 
 def _is_storage_readable(store: JobStore) -> bool:

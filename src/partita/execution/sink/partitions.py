@@ -14,7 +14,7 @@ from partita.execution.external_sort import sort_batches
 from partita.execution.ledger import check_equal
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model import thresholds
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import OutputValueError
 from partita.model.plan import Column
 
 _RELATION = "__partita_partition_values"
@@ -30,7 +30,7 @@ def divide_rows(
     keyed_batches = _add_directories(batches, columns, cursor, context.budget.batch_bytes)
     for directory, pieces in group_by_first_column(map(_join_buffers, sort_batches(keyed_batches, context))):
         if len(name := max(directory.split("/"), key=len)) > _MAX_NAME_BYTES:
-            raise PermanentTaskError(f"the PARTITION_BY directory {name[:60]}... exceeds {_MAX_NAME_BYTES} bytes")
+            raise OutputValueError(f"the PARTITION_BY directory {name[:60]}... exceeds {_MAX_NAME_BYTES} bytes")
         yield directory, pieces
 
 

@@ -14,7 +14,7 @@ from partita.execution.arrow.string_views import gather_rows, take_rows
 from partita.execution.ledger import Ledger, checksum_batches
 from partita.execution.pipeline import Batches, Pipeline
 from partita.execution.sink.sink import write_output
-from partita.model.errors import PermanentTaskError
+from partita.model.errors import OutputValueError
 from partita.model.ledger import RowSetChecksum
 from partita.model.plan import TableSink
 from partita.model.table import HIDDEN_COLUMN_PREFIX, REJECTED_BY_COLUMN, REJECTED_DIRECTORY
@@ -94,14 +94,14 @@ def _check_constraints(batch: pa.RecordBatch, sink: TableSink) -> pa.RecordBatch
             else:
                 values, exempt_count = values.flatten(), 0
         if constraint.is_not_null and values.null_count > exempt_count:
-            raise PermanentTaskError(
+            raise OutputValueError(
                 f"the column {name} of the table {sink.path} is NOT NULL, but the query returns NULL in it. "
                 "Filter those rows, replace the values with coalesce, or drop the constraint."
             )
         if (max_length := constraint.max_length) is not None:
             length = pc.max(pc.utf8_length(values.cast(pa.large_string()))).as_py() or 0
             if length > max_length:
-                raise PermanentTaskError(
+                raise OutputValueError(
                     f"the column {name} of the table {sink.path} holds at most {max_length} characters, but the query "
                     f"returns {length} in it. Filter those rows, shorten the values with left, or change the type."
                 )
@@ -112,7 +112,7 @@ def _check_partition_values(directory: str, sink: TableSink) -> None:
     types = {column.name: column.type for column in sink.columns}
     for name, value in parse_partition_directory(directory).items():
         if value == "" or (value and types[name] in ("DATE", "TIMESTAMP") and not _DELTA_TIME.fullmatch(value)):
-            raise PermanentTaskError(
+            raise OutputValueError(
                 f"the PARTITION_BY column {name} has the value '{value}', which a Delta table cannot store. "
                 f"Replace it, for example with nullif({name}, '{value}')."
             )
