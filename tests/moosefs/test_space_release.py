@@ -10,6 +10,7 @@ import stat
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -218,6 +219,7 @@ def test_blocked_write_delays_no_takeover_and_no_failure(storage, monkeypatch, h
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     monkeypatch.setattr("partita.storage.blocked_writes._CHECK_SECONDS", 0.3)
     monkeypatch.setattr("partita.storage.blocked_writes._MAX_WRITE_SECONDS", 0.3 if has_space else math.inf)
+    monkeypatch.setattr("partita.storage.job_store.FAILOVER_SECONDS", 0.3)
     monkeypatch.setattr(os, "fsync", sync_after_release)
     try:
         record = EpochRecord(1, "driver", "127.0.0.1", 0)
@@ -230,6 +232,16 @@ def test_blocked_write_delays_no_takeover_and_no_failure(storage, monkeypatch, h
     wait_until(
         lambda: not list(Path(storage.directory).rglob("*.tmp")), "the abandoned writes have removed their files"
     )
+
+
+def test_slow_write_on_a_nearly_full_mount_keeps_the_cause_of_a_failure(storage, monkeypatch):
+    write_reserved_decisions(storage)
+    store = create_job(storage, "slow", Path(f"{storage.directory}-output"))
+    usage = shutil.disk_usage(storage.directory)._replace(total=1 << 40, free=1 << 34)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    monkeypatch.setattr("partita.storage.blocked_writes._CHECK_SECONDS", 0.1)
+    monkeypatch.setattr(os, "fsync", lambda _: time.sleep(0.5))
+    assert store.commit_latest_decision(Failure("the cause", 1.0)).failure_message == "the cause"
 
 
 def test_cancel_starts_no_write_on_a_nearly_full_mount(storage, monkeypatch):

@@ -15,9 +15,10 @@ from partita.storage.write_slots import MIN_AVAILABLE_FRACTION
 
 _MIN_AVAILABLE_BYTES = 1 << 30
 _CHECK_SECONDS = 3.0
-_MAX_WRITE_SECONDS = 15.0
+FAILOVER_SECONDS = 15.0
 """MooseFS stalls writes for up to 10 s when one chunkserver fails."""
-_is_limited = ContextVar("is_limited", default=False)
+_MAX_WRITE_SECONDS = FAILOVER_SECONDS
+_min_wait_seconds = ContextVar[float | None]("min_wait_seconds", default=None)
 
 
 class BlockedWriteError(OSError):
@@ -25,17 +26,20 @@ class BlockedWriteError(OSError):
 
 
 @contextmanager
-def limit_blocked_writes(is_enabled: bool = True) -> Iterator[None]:
-    """In this thread, PosixStorage.write_file may raise BlockedWriteError, with ENOSPC. Also usable as a decorator."""
-    token = _is_limited.set(is_enabled)
+def limit_blocked_writes(is_enabled: bool = True, min_wait_seconds: float = 0.0) -> Iterator[None]:
+    """In this thread, PosixStorage.write_file may raise BlockedWriteError, with ENOSPC, after min_wait_seconds.
+
+    Also usable as a decorator.
+    """
+    token = _min_wait_seconds.set(min_wait_seconds if is_enabled else None)
     try:
         yield
     finally:
-        _is_limited.reset(token)
+        _min_wait_seconds.reset(token)
 
 
 def is_write_limited() -> bool:
-    return _is_limited.get()
+    return _min_wait_seconds.get() is not None
 
 
 def is_nearly_full(directory: str) -> bool:
@@ -46,10 +50,10 @@ def is_nearly_full(directory: str) -> bool:
 
 def wait_for_write(write: Future[None], storage_directory: str, read_file: Callable[[str], object]) -> bool:
     """Returns False if the write blocks on nearly full storage, or for long while reads work, as beyond a quota."""
-    started_at = time.monotonic()
+    started_at, min_wait_seconds = time.monotonic(), _min_wait_seconds.get() or 0.0
     while wait([write], _CHECK_SECONDS).not_done:
         with suppress(OSError):
-            if is_nearly_full(storage_directory):
+            if time.monotonic() - started_at >= min_wait_seconds and is_nearly_full(storage_directory):
                 return write.done()
             if (read_at := time.monotonic()) - started_at >= _MAX_WRITE_SECONDS:
                 read_file(f"{RESERVE_DIRECTORY}/published")

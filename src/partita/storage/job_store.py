@@ -23,7 +23,7 @@ from partita.model.listing import PackedListing
 from partita.model.plan import InputFile, Plan
 from partita.model.plan_summary import ListedFile, PlanSummary, SourceSummary
 from partita.storage import layout
-from partita.storage.blocked_writes import limit_blocked_writes
+from partita.storage.blocked_writes import FAILOVER_SECONDS, limit_blocked_writes
 from partita.storage.crash_points import CrashPoint, reach_crash_point
 from partita.storage.interface import Storage, is_present, list_if_present, read_if_present, translate_storage_errors
 from partita.storage.listings import decode_listed_files, decode_listings
@@ -318,7 +318,8 @@ class JobStore:
         name = _format_decision_name(history)
         with self.open_record_directory() as directory:
             try:
-                with limit_blocked_writes(has_reserved_record(decision)):
+                # A reserved record lacks the decision's message, so it must not replace a write that is only slow.
+                with limit_blocked_writes(has_reserved_record(decision), FAILOVER_SECONDS):
                     data = create_exclusively(directory, name, encode_record(decision), crash_points)
             except OSError as error:
                 if (reserved_path := find_reserved_decision(decision, error)) is None:
