@@ -19,6 +19,7 @@ from partita.execution.direct_io import read_pages
 from partita.execution.exchange.format import CorruptDataError, read_index
 from partita.execution.moosefs_checksums import CHUNK_BYTES
 from partita.files.posix.direct_io import bypass_page_cache
+from partita.files.posix.programs import run_program
 from partita.model import thresholds
 from partita.model.task import BundleEntry, ExchangeFile
 from partita.storage.moosefs import APPEND_PROGRAM
@@ -42,8 +43,7 @@ def append_to_bundle(file: ExchangeFile, bundle_path: str, context: TaskContext)
         # MooseFS reports EEXIST even without O_EXCL if another mount has just created the file.
         with suppress(FileExistsError), open(os.open(path, flags, 0o666 & ~context.umask), "rb") as bundle:
             start_index = _count_chunks(os.fstat(bundle.fileno()).st_size)
-        command = (APPEND_PROGRAM, path, context.job_directory / file.path)
-        subprocess.run(command, capture_output=True, check=True, timeout=_TIMEOUT_SECONDS)
+        run_program([APPEND_PROGRAM, path, context.job_directory / file.path], _TIMEOUT_SECONDS)
         for _ in range(_MAX_SEARCH_COUNT):
             if (offset := _find_offset(path, file, start_index)) is not None:
                 return replace(file, bundle_entry=BundleEntry(bundle_path, offset))
