@@ -71,3 +71,13 @@ def test_ignore_errors_keeps_a_row_if_a_variable_makes_a_term_redundant(tmp_path
         expected_rows = connection.execute(setup + query).fetchall()
     run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == expected_rows
+
+
+@mark_known_issue("the plan types the variable as for a small value", raises=PermanentTaskError)
+def test_variable_from_a_table_may_exceed_the_assumed_type(tmp_path):
+    setup = """CREATE TABLE totals AS SELECT 5000000000 AS total; SET VARIABLE total = (SELECT total FROM totals);"""
+    query = "SELECT 1::INTEGER + getvariable('total') AS total"
+    with duckdb.connect() as connection:
+        assert connection.execute(setup + query).fetchall() == [(5_000_000_001,)]
+    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == [(5_000_000_001,)]

@@ -32,3 +32,21 @@ def test_thousands_of_columns_with_the_least_memory(tmp_path):
     with expect_known_issue():
         run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=200MB")
     assert len(pq.read_table(tmp_path / "output")) == len(values)
+
+
+@mark_known_issue("one value must fit in the memory of a task", raises=TaskMemoryError)
+@pytest.mark.parametrize("size", ["len(list(text)[2:])", "strlen(string_agg(text))"])
+def test_aggregate_collects_the_text_of_a_hot_key(tmp_path, size):
+    run_in_duckdb(f"COPY ({ROWS}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    query = f"SELECT url, {size} AS size FROM '{tmp_path}/pages.parquet' GROUP BY url"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)", memory_limit_bytes=400 << 20)
+    assert pq.read_table(tmp_path / "output")["size"].to_pylist() in ([ROW_COUNT - 1], [8001 * ROW_COUNT - 1])
+
+
+@mark_known_issue("the hash table of one key cannot be divided", raises=TaskMemoryError)
+def test_join_compares_text_within_a_key_that_is_large_on_both_sides(tmp_path):
+    rows = "SELECT 'hot' AS url, repeat(md5(range::VARCHAR), 2500) AS text FROM range(3000)"
+    run_in_duckdb(f"COPY ({rows}) TO '{(path := tmp_path / 'pages.parquet')}' (COMPRESSION zstd)")
+    query = f"SELECT count(*) AS pair_count FROM '{path}' a JOIN '{path}' b ON a.url = b.url AND a.text < b.text"
+    run_script(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)", memory_limit_bytes=400 << 20)
+    assert pq.read_table(tmp_path / "output")["pair_count"].to_pylist() == [3000 * 2999 // 2]

@@ -33,14 +33,15 @@ def test_task_does_not_wait_for_a_duplicate_that_never_reached_its_files(cluster
     assert len(cluster.list_running(worker_id="healthy")) == expected_count
 
 
-@pytest.mark.parametrize(("is_frozen", "expected_state"), [(True, "running"), (False, "failed")])
-def test_function_on_a_frozen_mount_does_not_fail_a_job_whose_duplicate_runs(cluster, is_frozen, expected_state):
+def run_stalled_function(cluster, is_frozen, stall_timeout_seconds):
+    """Returns the job's state after 62 s. With is_frozen, the mount of the stalled attempt is unhealthy after 23 s."""
+
     def build_heartbeat(worker_id):
         stall = AttemptStall(cluster.now - started_at, "no progress in function score", is_in_function=True)
         stalls = {start.assignment.attempt.attempt_id: stall} if worker_id == "first" else {}
         return replace(build_original_heartbeat(worker_id), stalls=stalls)
 
-    start, started_at = start_only_task(cluster, stall_timeout_seconds=40), cluster.now
+    start, started_at = start_only_task(cluster, stall_timeout_seconds=stall_timeout_seconds), cluster.now
     build_original_heartbeat, cluster._build_heartbeat = cluster._build_heartbeat, build_heartbeat
     cluster.add_worker("healthy", 1)
     cluster.advance_time(23)
@@ -50,4 +51,9 @@ def test_function_on_a_frozen_mount_does_not_fail_a_job_whose_duplicate_runs(clu
         cluster.progress = {
             item.assignment.attempt.attempt_id: step / 100 for item in cluster.list_running(worker_id="healthy")
         }
-    assert cluster.get_status().state == expected_state
+    return cluster.get_status().state
+
+
+@pytest.mark.parametrize(("is_frozen", "expected_state"), [(True, "running"), (False, "failed")])
+def test_function_on_a_frozen_mount_does_not_fail_a_job_whose_duplicate_runs(cluster, is_frozen, expected_state):
+    assert run_stalled_function(cluster, is_frozen, stall_timeout_seconds=40) == expected_state

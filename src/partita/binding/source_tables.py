@@ -18,6 +18,7 @@ from partita.duckdb_adapter.references import find_references
 from partita.duckdb_adapter.script import Script, SetupStatement
 from partita.duckdb_adapter.session_settings import copy_settings
 from partita.duckdb_adapter.variable_settings import ignore_float_bounds
+from partita.files.dangling_links import refuse_dangling_links
 from partita.formats.registry import get_format
 from partita.ir.quoting import quote_identifier, quote_string
 from partita.model.errors import PlanningError, UnsupportedQueryError
@@ -88,6 +89,7 @@ class SourceTables:
             *(file.path for index in indexes.values() for file in self.listings[index]),
         ]
         sources = *self._path_function_sources, *(self.sources[index] for index in indexes.values())
+        refuse_dangling_links(path for source in sources for path in source.dangling_paths)
         self.variable_sources += ((statement, source) for source in sources)
         self._path_function_sources.clear()
         if not paths:

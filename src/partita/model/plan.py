@@ -217,6 +217,8 @@ class Source(Record, frozen=True):
     """Under bucketing, the average rows by which the fullest bucket exceeds the median one, in count or file size."""
     generator_identity: str = ""
     """PythonFunction.reuse_identity of the generator. Empty if no later job may reuse its rows."""
+    dangling_paths: tuple[str, ...] = ()
+    """The matching links without a target, absolute and in no listing. Planning fails unless filters exclude them."""
 
     @property
     def generator_name(self) -> str:

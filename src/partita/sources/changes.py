@@ -144,7 +144,7 @@ def _check_source_unchanged(source: Source, changed_paths: Set[str], reported_pa
     with borrow_database() as connection:
         current, _ = resolve_source(connection, source.call.function_name, source.call.patterns, options)
     assert current.call is not None
-    if current.call.path_digest != source.call.path_digest:
+    if current.call.path_digest != source.call.path_digest or len(current.dangling_paths) > len(source.dangling_paths):
         raise ChangedInputError(reported_path, f"{source.description} now matches other files")
     has_other_dialect = source.is_text and current.options != source.options
     if changed_paths and (current.columns != source.columns or has_other_dialect):

@@ -10,7 +10,9 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from partita.duckdb_adapter.variables import PLACEHOLDER
+from partita.files.dangling_links import refuse_dangling_links
 from partita.files.interface import ObjectMetadata
+from partita.formats.hive import parse_partitions
 from partita.model.errors import PlanningError
 from partita.model.paths import S3_PREFIX, is_object_url, join_path, make_absolute_path
 from partita.model.plan import InputFile
@@ -34,6 +36,7 @@ class Listing:
     schema_paths: list[str]
     """expanded_paths, the omitted files of empty partitioned outputs, and the directories that glob() returns."""
     directories: list[str]
+    dangling_paths: tuple[str, ...]
 
 
 @dataclass
@@ -60,6 +63,8 @@ class Matches:
     """If a pattern can match directories, these and expanded_paths in the order of that result."""
     unchecked_globs: list[Expansion] = field(default_factory=list, compare=False)
     """Those of ANY_FORMAT. The script may filter their paths, so check_selected_files checks what a reader receives."""
+    dangling_paths: list[str] = field(default_factory=list)
+    """As in Source."""
 
     def omit_paths(self, paths: Collection[str]) -> "Matches":
         is_kept = [path not in paths for path in self.paths]
@@ -94,7 +99,12 @@ def match_patterns(
     allows_removed_files skips dangling links, and the absent files that a manifest names. No job may read such matches.
     """
     matches, directory = Matches(max_entry_count=len(patterns)), os.path.join(os.getcwd(), "")
-    expansions = [expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME, allows_removed_files) for pattern in patterns]
+    expansions = [expand_path(pattern, file_format, OUTPUT_MANIFEST_NAME, True) for pattern in patterns]
+    for expansion in () if allows_removed_files else expansions:
+        # A filter on hive keys may exclude a link below key=value, which only the optimizer can tell.
+        is_prunable = file_format != ANY_FORMAT and expansion.paths
+        refuse_dangling_links(path for path in expansion.dangling_paths if not (is_prunable and parse_partitions(path)))
+        matches.dangling_paths += (os.path.join(directory, path) for path in expansion.dangling_paths)
     for expansion in expansions:
         if file_format == ANY_FORMAT:
             refuse_unpublished_files(expansion)
@@ -183,6 +193,7 @@ def build_listing(matches: Matches, metadata: Mapping[str, ObjectMetadata]) -> L
         matches.max_entry_count,
         matches.list_names(),
         matches.directories,
+        tuple(matches.dangling_paths),
     )
 
 

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 
 from partita.duckdb_adapter.reader_options import READER_FORMATS, infer_reader_name
+from partita.files.dangling_links import refuse_dangling_links
 from partita.files.interface import DirectoryListing
 from partita.files.posix.file_systems import is_on_network_mount
 from partita.files.posix.metadata import revalidate_entries
@@ -84,6 +85,8 @@ class Expansion:
     """If the pattern can match directories, these and paths in the order of glob()."""
     matches_files: bool = True
     """False if the pattern ends in a wildcard and a slash, which glob lacks."""
+    dangling_paths: tuple[str, ...] = ()
+    """The matching symbolic links without a target. One that stands for a directory ends in a slash."""
 
     def iterate_entry_ids(self, paths: Iterable[str]) -> Iterator[int]:
         """Yields the entry id of each path. It is 0 for a symbolic link, and outside the directories of the matches."""
@@ -117,21 +120,29 @@ def matches_directories(pattern: str, file_format: str) -> bool:
 
 
 def expand_path(pattern: str, file_format: str, marker_name: str, skips_dangling_links: bool = False) -> Expansion:
-    """Lists a file, a glob or a directory, which stands for all files below it with an extension of file_format."""
+    """Lists a file, a glob or a directory, which stands for all files below it with an extension of file_format.
+
+    A link to an output that is being replaced is refused even with skips_dangling_links.
+    """
+    expansion = _expand_path(pattern, file_format, marker_name)
+    refuse_dangling_links(() if skips_dangling_links else expansion.dangling_paths)
+    return expansion
+
+
+def _expand_path(pattern: str, file_format: str, marker_name: str) -> Expansion:
     pattern = _FILE_URL_PREFIX.sub("", pattern)
     select_store(pattern)  # Refuses a URL of another scheme.
     pattern = os.path.expanduser(pattern)
     try:
         if GLOB_CHARACTER.search(pattern):
-            expansion = _expand_glob(pattern, marker_name, skips_dangling_links, output_format=file_format)
-            if expansion.paths or not stat.S_ISREG(_read_mode(pattern)):
+            expansion = _expand_glob(pattern, marker_name, output_format=file_format)
+            if expansion.paths or expansion.dangling_paths or not stat.S_ISREG(_read_mode(pattern)):
                 return expansion
         try:
             mode = read_object_mode(pattern) if is_object_url(pattern) else os.stat(pattern).st_mode  # noqa: TID251
         except (FileNotFoundError, NotADirectoryError):
             _refuse_replaced_path(pattern)
-            _refuse_dangling_symlinks(filter(_is_link, [pattern]), skips_dangling_links)
-            return Expansion([], {})
+            return Expansion([], {}, dangling_paths=tuple(filter(_is_link, [pattern])))
         if stat.S_ISDIR(mode) and file_format == ANY_FORMAT:
             if _read_mode(os.path.join(pattern, marker_name)):
                 raise PlanningError(
@@ -140,7 +151,7 @@ def expand_path(pattern: str, file_format: str, marker_name: str, skips_dangling
                 )
             return Expansion([], {})
         if stat.S_ISDIR(mode):
-            return _expand_directory(pattern, file_format, marker_name, skips_dangling_links)
+            return _expand_directory(pattern, file_format, marker_name)
     except FileNotFoundError as error:
         raise UnstableListingError(error.filename or pattern, "disappeared") from error
     except OSError as error:
@@ -178,7 +189,7 @@ def align_glob(glob: str, path: str) -> list[str]:
     return components
 
 
-def _expand_directory(directory: str, file_format: str, marker_name: str, skips_dangling_links: bool) -> Expansion:
+def _expand_directory(directory: str, file_format: str, marker_name: str) -> Expansion:
     if file_format == "python":
         raise PlanningError(f"{directory} is a directory: pass read_files a glob of the files in it")
 
@@ -189,9 +200,9 @@ def _expand_directory(directory: str, file_format: str, marker_name: str, skips_
         return [name for name in names if infer_format(name) == file_format]
 
     pattern = os.path.join(directory, RECURSIVE_COMPONENT, f"*.{file_format}")
-    expand_pattern = partial(_expand_glob, pattern, marker_name, skips_dangling_links)
+    expand_pattern = partial(_expand_glob, pattern, marker_name)
     expansion = expand_pattern(filter_names)
-    if file_format == "parquet" and not expansion.paths:
+    if file_format == "parquet" and not (expansion.paths or expansion.dangling_paths):
         expansion = expand_pattern(lambda names: list(filter(_HIVE_FILE_NAME.fullmatch, names)))
     return replace(expansion, directory=normalize_path(directory))
 
@@ -199,7 +210,6 @@ def _expand_directory(directory: str, file_format: str, marker_name: str, skips_
 def _expand_glob(
     pattern: str,
     marker_name: str,
-    skips_dangling_links: bool,
     filter_names: _NameFilter | None = None,
     *,
     output_format: str | None = None,
@@ -215,9 +225,7 @@ def _expand_glob(
     if file_component == RECURSIVE_COMPONENT:
         directory_components.append(RECURSIVE_COMPONENT)
     with ThreadPoolExecutor(_LISTING_THREAD_COUNT) as pool:
-        walker = _Walker(
-            pool, file_component, filter_names or partial(fnmatch.filter, pat=file_component), skips_dangling_links
-        )
+        walker = _Walker(pool, file_component, filter_names or partial(fnmatch.filter, pat=file_component))
         directories = [root]
         partition_parents: list[str] = []
         for component in directory_components:
@@ -269,6 +277,7 @@ def _expand_glob(
         name_order=name_order,
         matched_directories=tuple(path for path in matched_directories if path not in output_directories),
         matches_files=matches_files,
+        dangling_paths=tuple(sorted(walker.dangling_paths)),
     )
 
 
@@ -330,25 +339,11 @@ def has_parquet_name(path: str) -> bool:
     return path.lower().endswith(".parquet")
 
 
-def _refuse_dangling_symlinks(paths: Iterable[str], skips_dangling_links: bool) -> None:
-    """A link to an output that is being replaced is refused even with skips_dangling_links."""
-    for path in paths:
-        _refuse_replaced_path(path)
-        if skips_dangling_links:
-            continue
-        raise PlanningError(
-            f"the input {path} is a symbolic link to {os.readlink(path)}, which does not exist: "  # noqa: TID251
-            "restore the target or remove the link"
-        )
-
-
 class _Walker:
     """Lists each directory once, many at a time. A directory is a path prefix: empty, or ending in a slash."""
 
-    def __init__(
-        self, pool: ThreadPoolExecutor, file_component: str, filter_names: _NameFilter, skips_dangling_links: bool
-    ) -> None:
-        self._skips_dangling_links = skips_dangling_links
+    def __init__(self, pool: ThreadPoolExecutor, file_component: str, filter_names: _NameFilter) -> None:
+        self.dangling_paths: set[str] = set()
         self._pool = pool
         self._filter_names = filter_names
         self._file_component = file_component
@@ -373,8 +368,8 @@ class _Walker:
 
     def filter_file_names(self, directory: str) -> list[str]:
         entries = self.entries[directory]
-        dangling_paths = (directory + name for name in self._filter_names(entries.dangling_names))
-        _refuse_dangling_symlinks(dangling_paths, self._skips_dangling_links)
+        for name in self._filter_names(entries.dangling_names):
+            self._add_dangling_link(directory + name)
         if self._file_component == RECURSIVE_COMPONENT:
             return [name for name in entries.file_names if name not in entries.symlink_names]
         return self._filter_names(entries.file_names)
@@ -406,9 +401,20 @@ class _Walker:
             return self._revalidate_directories([f"{parent}{component}/" for parent in parents])
         directories = []
         for parent, entries in zip(parents, self.list_directories(parents), strict=True):
-            _refuse_dangling_directories(parent, entries, component, self._skips_dangling_links)
+            self._add_dangling_directories(parent, entries, component)
             directories += [f"{parent}{name}/" for name in fnmatch.filter(entries.directory_names, component)]
         return self._revalidate_directories(directories)
+
+    def _add_dangling_link(self, path: str) -> None:
+        _refuse_replaced_path(path.rstrip("/"))
+        self.dangling_paths.add(path)
+
+    def _add_dangling_directories(self, parent: str, entries: _DirectoryEntries, component: str) -> None:
+        """A dangling link counts as a directory if its target is being replaced, or if its name has no extension."""
+        for name in fnmatch.filter(entries.dangling_names, component):
+            _refuse_replaced_path(parent + name)
+            if not _FILE_EXTENSION.search(name):
+                self.dangling_paths.add(f"{parent}{name}/")
 
     def _revalidate_directories(self, directories: list[str]) -> list[str]:
         if directories and not is_object_url(directories[0]) and is_on_network_mount(os.path.abspath(directories[0])):
@@ -420,9 +426,8 @@ class _Walker:
         parent, separator, name = directory[:-1].rpartition("/")
         if name:
             (entries,) = self.list_directories([parent + separator])
-            _refuse_dangling_symlinks(
-                [directory[:-1]] if name in entries.dangling_names else [], self._skips_dangling_links
-            )
+            if name in entries.dangling_names:
+                self._add_dangling_link(directory)
             if name not in entries.directory_names:
                 return
         raise UnstableListingError(directory or ".", "disappeared")
@@ -433,7 +438,7 @@ class _Walker:
             descendants += parents
             children = []
             for parent, entries in zip(parents, self.list_directories(parents), strict=True):
-                _refuse_dangling_directories(parent, entries, "*", self._skips_dangling_links)
+                self._add_dangling_directories(parent, entries, "*")
                 children += [
                     f"{parent}{name}/" for name in entries.directory_names if name not in entries.symlink_names
                 ]
@@ -466,15 +471,6 @@ class _Walker:
         return bool(self._filter_names(entries.file_names)) or any(
             self._reaches_other_files(f"{target}/{name}", covered_paths) for name in entries.directory_names
         )
-
-
-def _refuse_dangling_directories(
-    parent: str, entries: _DirectoryEntries, component: str, skips_dangling_links: bool
-) -> None:
-    """A dangling link counts as a directory if its target is being replaced, or if its name has no file extension."""
-    for name in fnmatch.filter(entries.dangling_names, component):
-        _refuse_replaced_path(parent + name)
-        _refuse_dangling_symlinks([] if _FILE_EXTENSION.search(name) else [parent + name], skips_dangling_links)
 
 
 def list_matching_directories(parents: Sequence[str], component: str) -> list[str]:

@@ -17,6 +17,7 @@ from partita.duckdb_adapter.reader_options import (
     normalize_options,
 )
 from partita.duckdb_adapter.reader_sql import format_schema_map, format_type_struct
+from partita.files.dangling_links import refuse_dangling_links
 from partita.formats.registry import get_format
 from partita.formats.schema import ResolvedSchema
 from partita.model.errors import PlanningError
@@ -98,6 +99,7 @@ def resolve_source(
         row_groups_per_file=estimate.row_groups_per_file,
         max_directory_entry_count=listing.max_directory_entry_count,
         excess_bucket_row_count=count_excess_bucket_rows(listing.committed_files),
+        dangling_paths=listing.dangling_paths,
     )
     return source, listing.files
 
@@ -122,6 +124,7 @@ def _resolve_paths(
     )
     arguments = (get_listing_format(function_name), tuple(paths), allows_empty_pattern)
     listing = resolved_inputs.list_files(arguments, isinstance(paths, ExplicitPaths))
+    refuse_dangling_links(listing.dangling_paths)
     if function_name == "sniff_csv" and len(listing.schema_paths) != 1:
         raise PlanningError(f"{function_name} reads one file, but {paths[0]} matches {len(listing.schema_paths)}")
     resolved_inputs.serve_objects(connection, paths, listing.files)

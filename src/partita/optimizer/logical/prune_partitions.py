@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Hashable, Sequence, Set
 from dataclasses import replace
 
+from partita.files.dangling_links import refuse_dangling_links
+from partita.formats.hive import parse_partitions
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression, build_infix, find_attributes, split_conjuncts
 from partita.ir.operators import Filter, Operator, Scan, transform_bottom_up, walk_operators
@@ -34,6 +36,8 @@ def prune_partitions(root: Operator, context: PlanContext, *, is_whole_plan: boo
                 predicates = parent.predicates if isinstance(parent, Filter) else ()
                 if is_whole_plan or not has_positions:
                     groups[scan.source_index if has_positions else scan].append((scan, predicates))
+    for group in groups.values() if is_whole_plan else ():
+        _refuse_included_links(group, context)
     replacements = {old: new for group in groups.values() for old, new in _prune_scans(group, context).items()}
 
     def replace_scan(node: Operator) -> Operator:
@@ -44,12 +48,24 @@ def prune_partitions(root: Operator, context: PlanContext, *, is_whole_plan: boo
     return transform_bottom_up(root, replace_scan)
 
 
+def _refuse_included_links(group: Sequence[_FilteredScan], context: PlanContext) -> None:
+    """Only the keys in the path of a dangling link can exclude it, since it may stand for a directory with others."""
+    scan = group[0][0]
+    links_by_keys: dict[frozenset[str], list[InputFile]] = defaultdict(list)
+    for path in scan.source.dangling_paths:
+        links_by_keys[frozenset(map(fold_case, parse_partitions(path)))].append(InputFile(path))
+    for keys, links in links_by_keys.items():
+        names = list_partition_columns(scan.source, context.listings[scan.source_index])
+        source, included_links, _ = _select_files(group, links, {n for n in names if fold_case(n) in keys}, context)
+        refuse_dangling_links(() if source.is_fully_pruned else (link.path for link in included_links))
+
+
 def _prune_scans(group: Sequence[_FilteredScan], context: PlanContext) -> dict[Scan, Scan]:
     """The scans of group have one source, and keep the files that any of them needs."""
     first_scan, first_predicates = group[0]
     listing = context.listings[first_scan.source_index]
     names = set(list_partition_columns(first_scan.source, listing) if listing else ())
-    source, files, predicates = _select_files(group, names, context)
+    source, files, predicates = _select_files(group, listing, names, context)
     if len(group) == 1:
         context.sampled_selectivities.update({item: 1.0 for item in predicates if item in first_predicates})
     if len(files) == len(listing) and source.is_fully_pruned <= first_scan.source.is_fully_pruned:
@@ -69,7 +85,7 @@ def _record_excluding_keys(
     """The keys that the schema stores do not matter for a file that the other keys exclude by themselves."""
     source, listing = group[0][0].source, context.listings[group[0][0].source_index]
     unstored_names = key_names - set(source.stored_key_names)
-    candidates = _select_files(group, unstored_names, context)[1] if source.stored_key_names else kept_files
+    candidates = _select_files(group, listing, unstored_names, context)[1] if source.stored_key_names else kept_files
     filter_names = {item.name for _, predicates in group for term in predicates for item in find_attributes(term)}
     kept_paths, candidate_paths = {file.path for file in kept_files}, {file.path for file in candidates}
     all_keys, unstored_keys = (frozenset(map(fold_case, names)) for names in (key_names, unstored_names & filter_names))
@@ -79,14 +95,14 @@ def _record_excluding_keys(
 
 
 def _select_files(
-    group: Sequence[_FilteredScan], key_names: Set[str], context: PlanContext
+    group: Sequence[_FilteredScan], listing: Sequence[InputFile], key_names: Set[str], context: PlanContext
 ) -> tuple[Source, tuple[InputFile, ...], list[Expression]]:
     """Applies the filters on key_names. Also returns the applied predicates of the first scan."""
-    source, listing = group[0][0].source, context.listings[group[0][0].source_index]
+    source = group[0][0].source
     keys = {attribute for scan, _ in group for attribute in scan.outputs if attribute.name in key_names}
     conditions = [_derive_key_predicates(scan, predicates, keys) for scan, predicates in group]
     if not all(conditions):
-        return source, listing, []
+        return source, tuple(listing), []
     condition = build_infix("OR", [build_infix("AND", predicates) for predicates in conditions])
     aliases = {attribute.sql: attribute.name for attribute in find_attributes(condition)}
     return *select_partitions(context.engine, source, listing, aliases, condition.sql), conditions[0]
