@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from partita.execution import variable_guard
 from partita.model.errors import PermanentTaskError
 from tests.support.inline import run_script
 from tests.support.oracle import assert_same_output, run_in_duckdb
@@ -189,3 +190,20 @@ def test_macro_that_only_a_default_calls_is_not_needed(kind):
         INSERT INTO blocked(reason) VALUES ('Old');"""
     query = f"""SELECT id FROM {PRICES} JOIN blocked ON id = "the id" WHERE id > {FIRST} AND reason = 'old'"""
     assert_matches_duckdb(setup + format_script(query, 1))
+
+
+def test_check_gets_a_large_map_only_if_a_constant_expression_reads_it(monkeypatch):
+    find_changed_reading, entry_counts = variable_guard.find_changed_reading, set()
+
+    def record_entry_count(encoded_query, texts, binder):
+        entry_counts.add(texts[0].count("="))
+        return find_changed_reading(encoded_query, texts, binder)
+
+    monkeypatch.setattr(variable_guard, "find_changed_reading", record_entry_count)
+    script = """CREATE TABLE keys AS FROM range(1500);
+        SET VARIABLE counts = (SELECT histogram(range)::MAP(BIGINT, INT) FROM keys);
+        COPY (SELECT price::INT * getvariable('counts')[{}] AS x FROM {}) TO 'output' (FORMAT parquet)"""
+    with pytest.raises(PermanentTaskError, match="DuckDB casts or checks other columns"):
+        run_script(script.format(1400, PRICES))
+    assert_matches_duckdb(script.format("id + 1400", PRICES))
+    assert entry_counts == {1500, 1000}

@@ -140,9 +140,13 @@ def _choose_text_type(sql_type: str) -> str:
 
 
 def _format_text_template(variable: GuardedVariable, folded_names: Collection[str]) -> str:
-    """A plan with a million elements takes 25 s to check. Only an expression of constants can tell long lists apart."""
-    is_cut = variable.type.endswith("[]") and f"{VARIABLE_PREFIX}{variable.query_index}" not in folded_names
-    value = f"{{0}}[:{_MAX_ELEMENT_COUNT}]" if is_cut else "{0}"
+    """A million elements take 25 s to check. Only an expression of constants can tell long lists or maps apart."""
+    value = "{0}"
+    if f"{VARIABLE_PREFIX}{variable.query_index}" not in folded_names:
+        if variable.type.endswith("[]"):
+            value = f"{{0}}[:{_MAX_ELEMENT_COUNT}]"
+        elif variable.type.startswith("MAP(") and variable.type.endswith(")"):
+            value = f"map_from_entries(map_entries({{0}})[:{_MAX_ELEMENT_COUNT}])"
     return f"CAST({value} AS {_choose_text_type(variable.type)})"
 
 
