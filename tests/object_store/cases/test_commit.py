@@ -286,3 +286,20 @@ def test_denial_after_the_entry_has_arrived_does_not_fail_the_job(cluster, query
     cluster.start_driver()
     cluster.start_worker()
     assert_committed_once(cluster, submit_append(cluster, query, url), query, url)
+
+
+@pytest.mark.parametrize("interruption", ["denied abort", "crash"])
+def test_denial_fails_the_job_although_the_commit_is_repeated(cluster, query, url, proxy, interruption):
+    proxy.add_fault(ENTRY_WRITE, 403)
+    abort = proxy.add_fault(r"DELETE .*/_manifest\.json\?uploadId", 403, int(interruption == "denied abort"))
+    driver = cluster.start_driver(crash_point="request_before_abort" if interruption == "crash" else None)
+    cluster.start_worker()
+    job = submit_append(cluster, query, url)
+    if interruption == "crash":
+        driver.wait_for_crash_point()
+        driver.kill()
+        cluster.start_driver()
+    history = cluster.wait_for_job(job)
+    assert (history.job_state, abort.count) == ("failed", 0) and "access is denied" in history.failure_message
+    run_command("resume", job.job_id, "--storage", cluster.storage.directory)
+    assert_committed_once(cluster, job, query, url)

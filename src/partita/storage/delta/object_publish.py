@@ -120,13 +120,15 @@ class ObjectTablePublisher(VersionPublisher):
         )
 
     def publish(self) -> Outcome:
-        table, denial = self._table, None
+        table = self._table
         try:
             refusal = self._start_commit()
         except PermissionError as error:
             if not is_object_url(str(error.filename)):
                 raise
-            refusal, denial = "", describe_error(error)
+            # Once the request log is closed, a repetition sends nothing, so it cannot meet the denial again.
+            self._create_record("denial", describe_error(error).encode())
+            refusal = ""
         entry_uploads = self._entry_requests.close()
         self._retract_checkpoint(entry_uploads, self._version - 1, self._intent.previous_entry_hash)
         is_committed = None if refusal else self._metadata_requests.has_requests() or self._read_commit_status()
@@ -148,9 +150,10 @@ class ObjectTablePublisher(VersionPublisher):
                 )
             # If the manifest is gone, a sent entry may have been removed with the table.
             is_sent = any(record.upload.url == table.resolve_path(self._entry_path) for record in entry_uploads)
+            denial = read_if_present(self._storage, self._get_record_path("denial"))
             if not denial or (is_sent and find_output_manifest(table, self._directory) is None):
                 return self._build_unknown_outcome()
-            refusal = denial
+            refusal = denial.decode(errors="replace")
         return build_version_failure(table.directory, self._version, refusal or CONFLICT_REASON)
 
     def clean_up(self) -> None:
@@ -168,18 +171,23 @@ class ObjectTablePublisher(VersionPublisher):
                 self._prepare_full_refresh(files[log.STAGED_ENTRY_NAME])
             staged_files.update(files)
 
-        verdict_path = f"{self._store.record_directory}/verdict-{self._staging_path.partition('.')[0]}"
-        if (verdict := read_if_present(self._storage, verdict_path)) is None:
+        if (verdict := read_if_present(self._storage, self._get_record_path("verdict"))) is None:
             error = catch_permanent_error(prepare_commit)
-            data = describe_error(error).encode() if error else _START_VERDICT
-            block_directory = f"{self._store.job_directory}/{self._staging_path}"
-            verdict = create_commit_record(self._storage, verdict_path, data, block_directory)
+            verdict = self._create_record("verdict", describe_error(error).encode() if error else _START_VERDICT)
         if verdict != _START_VERDICT:
             return verdict.decode(errors="replace") or UNRECORDED_REASON
         if staged_files or self._has_own_entry(self._table) is None:
             with suppress(PlanningError):  # Usually another driver or job has just committed.
                 self._send_entry(staged_files or self._read_checked_files())
         return ""
+
+    def _get_record_path(self, kind: str) -> str:
+        return f"{self._store.record_directory}/{kind}-{self._staging_path.partition('.')[0]}"
+
+    def _create_record(self, kind: str, data: bytes) -> bytes:
+        """Compete for this intent's record of a kind, and return the winner's content."""
+        block_directory = f"{self._store.job_directory}/{self._staging_path}"
+        return create_commit_record(self._storage, self._get_record_path(kind), data, block_directory)
 
     def _read_checked_files(self) -> dict[str, bytes]:
         """Return the staged manifest and entry by name. Raises PlanningError unless the entry can extend the log."""
