@@ -94,6 +94,9 @@ Each was read by this code, by 707dfd4 and by DuckDB.
   Accepting three or more columns as proof was considered, but page titles and user agents can have that shape.
 - **Choosing the quoting for each file** would read a TSV file whose first quote follows the sample. It was not built: a
   shard with only `"quoted"` would then lose the quotes that its neighbours keep. Ten files are sampled instead of one.
+- **Pinning literal quotes if a large TSV file's sample has no quote** read a later `"Hi" there`. But it refused all three tried files whose first
+  quoted value follows the sample and holds a tab, a line break or `""`, as an exporter writes it. Those are read now, so it was undone. A sample
+  without a quote cannot decide, and a fix must plan again after the snapshot (`tests/known_issues/test_late_literal_quotes.py`).
 - **Columns in another order** are now sliced from one list of fields. Reading 2 million rows into pieces took 2.2 CPU
   seconds before and 0.75 after; with quotes, 5.1 and 2.2 (single runs on a loaded machine). Inline comments and spaces
   around quotes still take one match for each row, about 2 s.

@@ -21,6 +21,8 @@ Parquet's own `INTERVAL`, which PyArrow cannot write and which has only millisec
 A later attempt found no other way either: a list of entries has no cast to a map, `map_concat` removes the repeated key,
 `list_concat` rejects maps, and SQL has no inverse of `create_sort_key`.
 
+The casts of the Parquet reader check the keys too, both under its `schema` option and towards the type of a first, empty file. So do `replace_type` and a cast from text.
+
 DuckDB also rejects an Arrow map of native intervals. It does read the map from a PyArrow file of 12-byte values whose footer was
 edited to say `INTERVAL`. That was only tried by hand: it cannot hold the microseconds or negative parts of other rows in the column.
 

@@ -8,7 +8,10 @@ So does a variable with equal reader calls that each filter on one unit's partit
 **Cause.** Units are compared before any scan, when only constant filters on paths have excluded files. Field usage does not tell a count
 from a use of the values. A variable's equal reader calls share one source.
 
-**Open.** No fix was tried. Row filters would require tracking each row's unit through the query. The check stays,
+**Fix for variables.** Units are compared within each scan, as in a job. DuckDB reports only the number of files that a scan keeps, and may reorder the scans
+when those numbers change. `FileFilters.are_separated` therefore compares sums of squared counts. It costs four `EXPLAIN`s for each pair of units.
+
+**Open.** No fix was tried for the rest. A count would need another kind of field usage, and row filters would require tracking each row's unit through the query. The check stays,
 because silently merged units are worse than this error.
 
-**Test.** `tests/known_issues/test_unmixed_durations.py`.
+**Test.** `tests/sources/test_duration_units.py` and `tests/known_issues/test_unmixed_durations.py`.

@@ -23,10 +23,3 @@ READER = "'unit=*/*.parquet'"
 )
 def test_query_that_combines_no_units_is_accepted(query, expected):
     assert run_query(query) == expected
-
-
-@mark_known_issue("equal reader calls of a variable share one source", raises=PartitaError)
-def test_variable_with_a_filtered_reader_for_each_unit_is_accepted():
-    setup = f"""SET VARIABLE elapsed = (
-        SELECT elapsed * 1000 FROM {READER} WHERE unit = 'ms' UNION SELECT elapsed FROM {READER} WHERE unit = 'us');"""
-    assert run_query("SELECT getvariable('elapsed')", setup) == [(1_000_000,)]

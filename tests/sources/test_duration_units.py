@@ -1,5 +1,6 @@
 """DuckDB reads an Arrow duration as an integer, so all files of a reader must agree on its unit."""
 
+import shutil
 from pathlib import Path
 
 import pyarrow as pa
@@ -71,3 +72,18 @@ def test_file_catalog_of_an_earlier_job_hides_no_unit(tmp_path):
     cluster.run_request(JobRequest(script.format("id"), JobSettings()))
     with pytest.raises(PartitaError, match=ERROR_PATTERN):
         cluster.run_request(JobRequest(script.format("elapsed"), JobSettings()))
+
+
+@pytest.mark.parametrize("operator", ["UNION", "INTERSECT"])
+def test_variable_may_read_each_unit_with_its_own_filter(operator):
+    rows = "FROM 'unit=*/*.parquet' WHERE unit ="
+    query = f"SELECT elapsed * 1000 {rows} 'ms' {operator} SELECT elapsed {rows} 'us'"
+    assert run_query("SELECT getvariable('elapsed')", f"SET VARIABLE elapsed = ({query});") == [(1_000_000,)]
+
+
+@pytest.mark.parametrize("condition", ["unit != 'xs'", "true"])
+def test_variable_is_refused_if_one_of_its_scans_has_both_units(condition):
+    shutil.copytree("unit=ms", "unit=xs")
+    scans = [f"(SELECT elapsed FROM 'unit=*/*.parquet' WHERE {item})" for item in ("unit = 'xs'", condition)]
+    with pytest.raises(PlanningError, match="is a duration in"):
+        run_query("SELECT 1", f"SET VARIABLE total = (SELECT count(*) FROM {' JOIN '.join(scans)} USING (elapsed));")

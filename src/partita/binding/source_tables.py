@@ -2,13 +2,12 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import nullcontext
-from functools import partial
 
 import duckdb
 
 from partita.binding.definitions import list_column_references
 from partita.binding.variable_inputs import check_unchanged, check_variable_input
-from partita.binding.variable_readers import create_reader_view, inline_csv_readers, is_excluded_file
+from partita.binding.variable_readers import FileFilters, create_reader_view, inline_csv_readers
 from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.field_usage import add_field_usage, check_refused_fields
 from partita.duckdb_adapter.reader_calls import ReaderCall
@@ -117,33 +116,31 @@ class SourceTables:
         self, statement: SetupStatement, script: Script, query: str, indexes: Mapping[str, int]
     ) -> None:
         """indexes has the index of each source that query reads, by the name of its table."""
-        exclusion_tests = {
-            index: partial(is_excluded_file, self._binder, query, name, self.sources[index], self._list_paths(index))
+        filters_by_index = {
+            index: FileFilters(self._binder, query, name, self.sources[index], self._list_paths(index))
             for name, index in indexes.items()
         }
-        self._check_variable_inputs(query, script, exclusion_tests)
+        self._check_variable_inputs(query, script, filters_by_index)
         views = {name: (self.sources[index], self._list_paths(index)) for name, index in indexes.items()}
         value = inline_csv_readers(query, self.sources, self.listings)
         _evaluate_variable(self._binder, statement, script.functions, value, views)
         check_unchanged(self._path_function_files, lambda _: False)
-        for index, is_excluded in exclusion_tests.items():
-            check_unchanged(self.listings[index], is_excluded)
+        for index, filters in filters_by_index.items():
+            check_unchanged(self.listings[index], filters.is_excluded)
             self.variable_files += self.listings[index]
 
     def _list_paths(self, index: int) -> list[str]:
         return [file.path for file in self.listings[index]]
 
-    def _check_variable_inputs(
-        self, query: str, script: Script, exclusion_tests: Mapping[int, Callable[[str], bool]]
-    ) -> None:
-        """exclusion_tests has the index of each source that query reads."""
+    def _check_variable_inputs(self, query: str, script: Script, filters_by_index: Mapping[int, FileFilters]) -> None:
+        """filters_by_index has the index of each source that query reads."""
         sources = add_field_usage(
             self.sources, SOURCE_TABLE_PREFIX, [query], script, self._binder, has_text_result=True
         )
-        for index, is_excluded in exclusion_tests.items():
+        for index, filters in filters_by_index.items():
             check_refused_fields(source := sources[index])
             check_column_names(self.file_connection, source, self.listings[index], [query])
-            check_variable_input(self.file_connection, source, self._list_paths(index), is_excluded)
+            check_variable_input(self.file_connection, source, filters)
 
 
 def _hash_variable(binder: Binder, name: str) -> str:

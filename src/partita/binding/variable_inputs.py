@@ -2,40 +2,46 @@
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from itertools import combinations
 
 import duckdb
 
+from partita.binding.variable_readers import FileFilters
 from partita.duckdb_adapter.error_texts import PATH_ERRNOS, is_storage_fault, shorten_message
 from partita.files.interface import VersionMismatchError
 from partita.files.stores import select_store
 from partita.formats.file_checker import FileChecker
 from partita.formats.hive import StoredKeyError
 from partita.formats.registry import get_format
-from partita.model.duration_units import check_duration_units
+from partita.model.duration_units import DurationField, check_duration_units
 from partita.model.errors import DateFormatError, DurationUnitError, PlanningError, StorageUnavailableError
 from partita.model.plan import InputFile, Source
 
 
-def check_variable_input(
-    connection: duckdb.DuckDBPyConnection, source: Source, paths: Sequence[str], is_excluded: Callable[[str], bool]
-) -> None:
-    """source.field_usage must describe the variable's query. is_excluded is slow, so it gets only bad files."""
+def check_variable_input(connection: duckdb.DuckDBPyConnection, source: Source, filters: FileFilters) -> None:
+    """source.field_usage must describe the variable's query. filters is slow, so it gets only bad files."""
     checker = get_format(source.format).create_checker(connection, source)
-    for path in paths:
+    for path in filters.paths:
         try:
             checker.check_client_file(path)
         except (ValueError, OSError, DateFormatError, duckdb.Error) as error:
             _raise_outage(path, error)
-            if defect := _find_key_mismatch(checker, path) if is_excluded(path) else error:
+            if defect := _find_key_mismatch(checker, path) if filters.is_excluded(path) else error:
                 message = shorten_message(defect) if isinstance(defect, duckdb.Error) else str(defect)
                 raise PlanningError(f"input file {path} of SET VARIABLE is unusable: {message}") from defect
-    with suppress(DurationUnitError):
-        check_duration_units(checker.duration_fields)
-        return
-    try:
-        check_duration_units(item for item in checker.duration_fields if not is_excluded(item.path))
-    except DurationUnitError as error:
-        raise PlanningError(f"in an input of SET VARIABLE, {error}") from error
+    _check_units_of_each_scan(checker.duration_fields, filters)
+
+
+def _check_units_of_each_scan(fields: Sequence[DurationField], filters: FileFilters) -> None:
+    groups: dict[tuple[str, ...], dict[str, list[DurationField]]] = {}
+    for field in fields:
+        groups.setdefault(field.field_path, {}).setdefault(field.unit, []).append(field)
+    for first, second in (pair for by_unit in groups.values() for pair in combinations(by_unit.values(), 2)):
+        if not filters.are_separated([field.path for field in first], [field.path for field in second]):
+            try:
+                check_duration_units(field for field in (*first, *second) if not filters.is_excluded(field.path))
+            except DurationUnitError as error:
+                raise PlanningError(f"in an input of SET VARIABLE, {error}") from error
 
 
 def _find_key_mismatch(checker: FileChecker, path: str) -> StoredKeyError | None:

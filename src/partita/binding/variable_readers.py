@@ -4,6 +4,8 @@ import json
 import os
 import re
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any
 
 from partita.duckdb_adapter.binder import Binder
@@ -36,28 +38,50 @@ def inline_csv_readers(query: str, sources: Sequence[Source], listings: Sequence
     return SOURCE_SUBQUERY.sub(format_reader, query)
 
 
-def is_excluded_file(
-    binder: Binder, query: str, table_name: str, source: Source, paths: Sequence[str], path: str
-) -> bool:
-    """Whether the filters of query, which reads source from the empty table table_name, exclude path in every scan.
+@dataclass(frozen=True)
+class FileFilters:
+    """The filters on paths of the scans in query, which reads source from the empty table table_name.
 
-    DuckDB reports only how many files a scan keeps, so path is excluded if listing it twice changes no count.
+    DuckDB reports only how many files a scan keeps, so each test lists some files twice and compares the counts.
     """
 
-    def list_file_counts(listed_paths: Sequence[str]) -> list[str]:
-        binder.run_statement(f"BEGIN; DROP TABLE {table_name}")
-        try:
-            create_reader_view(binder, table_name, source, listed_paths)
-            return list(_iterate_file_counts(json.loads(binder.run_statement(f"EXPLAIN (FORMAT json) {query}")[0][1])))
-        finally:
-            binder.run_statement("ROLLBACK")
+    binder: Binder
+    query: str
+    table_name: str
+    source: Source
+    paths: Sequence[str]
 
-    try:
-        with ignore_float_bounds(binder.connection):  # With statistics, a join with an empty table would have no scan.
-            counts = list_file_counts(paths)
-            return all(counts) and counts == list_file_counts([*paths, path])
-    except PlanningError:  # For example, the first file cannot be opened.
-        return False
+    def is_excluded(self, path: str) -> bool:
+        """Whether no scan keeps path."""
+        counts = self._count_kept_files()
+        return counts is not None and counts == self._count_kept_files(path)
+
+    def are_separated(self, first_paths: Sequence[str], second_paths: Sequence[str]) -> bool:
+        """Whether no scan keeps a file of each group.
+
+        The order of the scans can change with their counts, but the sum of the squared counts does not. Repeating both
+        groups raises it by more than repeating each alone does, exactly if a scan has files of both.
+        """
+        groups = ((), first_paths, second_paths, (*first_paths, *second_paths))
+        results = [counts for paths in groups if (counts := self._count_kept_files(*paths)) is not None]
+        if len(results) < len(groups) or len(set(map(len, results))) > 1:
+            return False
+        neither, first, second, both = (sum(count**2 for count in counts) for counts in results)
+        return both + neither == first + second
+
+    def _count_kept_files(self, *repeated_paths: str) -> list[int] | None:
+        """Returns the count of each scan, or None if one has no filter on files."""
+        # With statistics, a join with an empty table would have no scan.
+        with suppress(PlanningError), ignore_float_bounds(self.binder.connection):  # The first file may be unreadable.
+            self.binder.run_statement(f"BEGIN; DROP TABLE {self.table_name}")
+            try:
+                create_reader_view(self.binder, self.table_name, self.source, [*self.paths, *repeated_paths])
+                plan = json.loads(self.binder.run_statement(f"EXPLAIN (FORMAT json) {self.query}")[0][1])
+            finally:
+                self.binder.run_statement("ROLLBACK")
+            counts = list(_iterate_file_counts(plan))
+            return list(map(int, counts)) if all(counts) else None
+        return None
 
 
 def _iterate_file_counts(operators: Sequence[Any]) -> Iterator[str]:
