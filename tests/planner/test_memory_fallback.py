@@ -53,6 +53,8 @@ def format_script(view_sql, query, output):
             f"SELECT language, mad({time}), quantile_cont({time}, 0.37) FROM pages GROUP BY language"
             for time in ("seen_at::TIMESTAMPTZ", "seen_at::DATE", "seen_at::TIME")
         ),
+        "SELECT day, quantile_cont(if(id > 8, TIME '24:00:00', TIME '23:59:59.999999'), 0.01) FROM pages GROUP BY day",
+        "SELECT id % 50, mad(((hash(id) / 2 ^ 63 - 1) * 9e14)::DECIMAL(18, 3)) FROM pages GROUP BY ALL",
         "SELECT id, count(DISTINCT url) OVER w, median(score) OVER w FROM pages WINDOW w AS (PARTITION BY language)",
         "SELECT id, max([url]) OVER (PARTITION BY language ORDER BY day, id ROWS 1 PRECEDING) FROM pages",
         "SELECT id, max(url) OVER w, rank() OVER w, last_value(url) OVER w FROM pages "

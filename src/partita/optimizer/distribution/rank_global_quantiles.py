@@ -1,6 +1,7 @@
 """Computes an exact quantile, mode, mad or entropy of a large input from the counts of its distinct values."""
 
 from dataclasses import replace
+from decimal import Decimal
 
 from partita.duckdb_adapter.function_properties import is_normalized_for_sorting
 from partita.ir.context import Definitions, PlanContext
@@ -56,9 +57,9 @@ _TIME_CONSTRUCTORS: dict[DataType, str] = {
     ScalarType.DATE: "make_timestamp({0})",
     ScalarType.TIMESTAMP: "make_timestamp({0})",
     ScalarType.TIMESTAMPTZ: "make_timestamptz({0})",
-    ScalarType.TIME: "TIME '00:00:00' + to_microseconds({0})",
+    ScalarType.TIME: "if({0} = 86400000000, TIME '24:00:00', TIME '00:00:00' + to_microseconds({0}))",
 }
-"""By the type of the values: an interpolated result from its microseconds."""
+"""By the type of the values: an interpolated result from its microseconds. The addition wraps at 24 hours."""
 _MICROSECONDS = (
     "CASE WHEN {0} IS NOT NULL THEN coalesce(epoch_us({0}), "
     "error('mad and quantile_cont over a large input need finite times. Add FILTER (isfinite(...)).')) END"
@@ -173,6 +174,10 @@ def _define_deviation(
     else:
         numbers = [build_cast(operand, value_type) for operand in (value, mapping[median])]
         deviation = build_formula("abs({0} - {1})", numbers, value_type)
+    if isinstance(call.type, DecimalType) and call.type.precision == _MAX_SHORT_DECIMAL_PRECISION:
+        # A wider DECIMAL interpolates by another formula. The middle deviations are at most half of the type's range.
+        maximum = f"'{Decimal(10**call.type.precision - 1).scaleb(-call.type.scale)}'::{call.type}"
+        deviation = build_formula(f"if({{0}} > {maximum}, {maximum}, {{0}})", [deviation], call.type)
     if call.filter:  # Another row's deviation might fail.
         deviation = build_formula("CASE WHEN {0} THEN {1} END", [call.filter, deviation], deviation.type)
     join = Join(rows, medians, "inner", keys=build_group_keys(keys, mapping))
