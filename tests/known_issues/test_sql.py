@@ -81,3 +81,12 @@ def test_variable_from_a_table_may_exceed_the_assumed_type(tmp_path):
         assert connection.execute(setup + query).fetchall() == [(5_000_000_001,)]
     run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
     assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet'").fetchall() == [(5_000_000_001,)]
+
+
+@mark_known_issue("DuckDB cannot serialize a plan with a BIGNUM or BIT constant", raises=PermanentTaskError)
+def test_bignum_variable_beside_a_csv_reader(tmp_path):
+    (path := tmp_path / "input.csv").write_text("id\n1\n2\n3\n")
+    setup = "CREATE TABLE t AS FROM range(3); SET VARIABLE total = (SELECT sum(range::BIGNUM) FROM t);"
+    query = f"SELECT id FROM '{path}' WHERE id::BIGNUM < getvariable('total')"
+    run_script(f"{setup} COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    assert duckdb.sql(f"FROM '{tmp_path}/output/*.parquet' ORDER BY id").fetchall() == [(1,), (2,)]
