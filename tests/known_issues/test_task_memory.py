@@ -34,6 +34,19 @@ def test_thousands_of_columns_with_the_least_memory(tmp_path):
     assert len(pq.read_table(tmp_path / "output")) == len(values)
 
 
+@mark_known_issue("only DuckDB decides that a page without a checksum is damaged, and it loads the whole page")
+def test_file_with_a_damaged_huge_page_is_skipped(tmp_path):
+    options = {"use_dictionary": False, "data_page_size": 1 << 30, "write_statistics": False, "compression": "zstd"}
+    for name, last_value in (("intact", b"text"), ("damaged", b"\xff")):
+        values = pa.array([b"word " * 20_000] * 800 + [last_value]).view(pa.string())
+        pq.write_table(pa.table({"text": values}), tmp_path / f"{name}.parquet", **options)
+    query = f"SELECT md5(text) FROM '{tmp_path}/*.parquet'"
+    (tmp_path / "job.sql").write_text(f"COPY ({query}) TO '{tmp_path}/output' (FORMAT parquet)")
+    with expect_known_issue():
+        run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=250MB", "--max-bad-files=1")
+    assert len(pq.read_table(tmp_path / "output")) == len(values)
+
+
 @mark_known_issue("one value must fit in the memory of a task", raises=TaskMemoryError)
 @pytest.mark.parametrize("size", ["len(list(text)[2:])", "strlen(string_agg(text))"])
 def test_aggregate_collects_the_text_of_a_hot_key(tmp_path, size):

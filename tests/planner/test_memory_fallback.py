@@ -92,6 +92,19 @@ def test_recursion_with_a_counter_keeps_no_earlier_rows(view_sql, start, step, i
     assert assert_matches_duckdb(script, tmp_path / "output") > 0
 
 
+@pytest.mark.parametrize("union", ["UNION", "UNION ALL"])
+@pytest.mark.parametrize("last_day", ["1460", "(SELECT max(day) + 1452 FROM pages)"])
+def test_calendar_stays_in_one_task_after_a_switch(view_sql, union, last_day, tmp_path):
+    calendar = f"WITH RECURSIVE days(day) AS (SELECT 0 {union} SELECT day + 1 FROM days WHERE day < {last_day})"
+    query = f"{calendar} FROM days LEFT JOIN (SELECT day, median(score) FROM pages GROUP BY day) USING (day)"
+    cluster, script = InProcessCluster(tmp_path / "storage"), format_script(view_sql, query, tmp_path / "output")
+    with exhaust_unbounded_state():
+        job = cluster.submit_request(JobRequest(script, JobSettings()))
+        assert not any(exchange.recursion_name for exchange in job.store.read_plan().fallback.exchanges)
+        assert cluster.run_job(job).fallback_reason
+    assert assert_matches_duckdb(script, tmp_path / "output") == 1461
+
+
 def test_table_is_created_and_refreshed_by_either_plan(view_sql, tmp_path):
     cluster, settings = InProcessCluster(tmp_path / "storage"), JobSettings(table=TableOptions())
     for index, is_exhausted in enumerate([True, False, True]):

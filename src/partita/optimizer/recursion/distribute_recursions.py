@@ -34,7 +34,7 @@ from partita.ir.stack import call_with_free_stack
 from partita.ir.statements import label_operators
 from partita.ir.types import INTEGER, ListType
 from partita.model.errors import UnsupportedQueryError
-from partita.optimizer.estimates import estimate_row_count, is_provably_small
+from partita.optimizer.estimates import bound_row_count, estimate_row_count, is_provably_small
 from partita.optimizer.logical.remove_empty_inputs import is_empty, remove_empty_inputs
 from partita.optimizer.pruning import prune_plan
 from partita.optimizer.recursion.deduplicate_iterations import deduplicate_iterations
@@ -45,7 +45,10 @@ _Rows = tuple[op.Operator, tuple[Attribute, ...]]
 
 
 def distribute_recursions(root: op.Operator, context: PlanContext) -> op.Operator:
-    """Leaves a recursion whose inputs are all small to localize_recursions, except in a fallback plan."""
+    """Leaves a recursion whose inputs are all small to localize_recursions.
+
+    A fallback plan does so only if no iteration has several rows, because stages would then save no memory.
+    """
 
     def rewrite_operator(operator: op.Operator) -> op.Operator:
         if not isinstance(operator, RecursiveCte):
@@ -53,7 +56,8 @@ def distribute_recursions(root: op.Operator, context: PlanContext) -> op.Operato
         operator = deduplicate_iterations(operator)
         with isolate_shared_subplans(context):
             pruned = prune_plan(op.Output(operator, operator.outputs, ()), context).children[0]
-            if not context.bounds_state and _has_small_inputs(pruned, context):
+            may_stay = not context.bounds_state or all(_has_single_row(rows, context) for rows in operator.branches)
+            if may_stay and _has_small_inputs(pruned, context):
                 return operator
         scans = (node for node in walk_plan(operator, context) if isinstance(node, op.Scan))
         row_count = max(estimate_row_count(node, context) for node in (operator.branches[0], *scans))
@@ -61,6 +65,18 @@ def distribute_recursions(root: op.Operator, context: PlanContext) -> op.Operato
         return rewritten
 
     return op.transform_bottom_up(root, rewrite_operator)
+
+
+def _has_single_row(operator: op.Operator, context: PlanContext) -> bool:
+    """Whether operator returns at most one row, if the previous iteration has."""
+    if not list_open_recursion_ids(operator, context):
+        return bound_row_count(operator, context) <= 1
+    match operator:
+        case RecursiveScan():
+            return not operator.is_cumulative
+        case op.Filter() | op.Project() | op.Aggregate() | op.Join(kind="inner" | "left" | "semi" | "anti" | "mark"):
+            return all(call_with_free_stack(_has_single_row, child, context) for child in operator.children)
+    return False
 
 
 def _has_small_inputs(root: op.Operator, context: PlanContext) -> bool:
