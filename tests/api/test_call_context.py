@@ -9,12 +9,13 @@ import pytest
 from partita.storage.job_store import JobStore
 from tests.support.cluster import Cluster
 from tests.support.command import run_command
-from tests.support.stored_functions import run_python, write_files
+from tests.support.stored_functions import evaluate_on_worker, run_python, write_files
 
 SCRIPT = "COPY (SELECT range AS id FROM range(10) WHERE is_allowed(range)) TO '{output}' (FORMAT parquet)"
 MODULE = """
-import configparser, functools, contextlib, glob, os, pathlib, tempfile
-HERE = pathlib.Path(__file__).parent
+import ast, configparser, functools, contextlib, glob, os, pathlib, sys, tempfile
+HERE, LISTS = pathlib.Path(__file__).parent, pathlib.Path.cwd() / "lists"
+sys.path += [".", str(HERE)]
 LIMIT = int((HERE / "limit.txt").read_text())
 def _read_options():
     (parser := configparser.ConfigParser()).read("lists/options.ini")
@@ -28,8 +29,13 @@ def _read_own_file():
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
         pathlib.Path("other.txt").write_text("2")
         return value + sum(int(open(path).read()) for path in glob.glob("*.txt"))
+def _probe_optional_files():
+    with contextlib.suppress(SyntaxError): ast.parse("1 +")
+    with contextlib.suppress(ImportError): import absent_package
+    with contextlib.suppress(FileNotFoundError): open(".env")
+    return 3
 @functools.cache
-def _load_ids(directory=HERE / "lists"):
+def _load_ids(directory=HERE / "lists", root=HERE):
     return {%s}
 def is_allowed(value: int) -> bool:
     return value < LIMIT and value not in _load_ids()
@@ -41,6 +47,8 @@ RELATIVE_READS = {
     "handler": "_read_or_default()",
     "absolute": "int(path.read_text()) for path in pathlib.Path.cwd().glob('lists/*.txt')",
     "parent": "int(open(path).read()) for path in glob.glob(os.path.abspath('../project/lists/*.txt'))",
+    "variable": "int(path.read_text()) for path in LISTS.glob('*.txt')",
+    "default_argument": "int(path.read_text()) for path in directory.glob('*.txt')",
 }
 EXPECTED_IDS = [0, 1, 2, 4, 5, 6, 7]
 PROGRAM = """
@@ -85,16 +93,25 @@ def test_relative_path_starts_at_the_programs_directory(cluster, name):
 
 @pytest.mark.parametrize("name", RELATIVE_READS)
 def test_relative_read_fails_if_the_worker_lacks_that_directory(cluster, name):
-    assert "reads the relative path" in run_queued_job(cluster, RELATIVE_READS[name], shutil.rmtree)
+    assert "but a worker cannot" in run_queued_job(cluster, RELATIVE_READS[name], shutil.rmtree)
 
 
-@pytest.mark.parametrize("expression", ["3", "_read_own_file()"])
+@pytest.mark.parametrize("expression", ["3", "_read_own_file()", "_probe_optional_files()"])
 def test_function_without_relative_inputs_does_not_need_that_directory(cluster, expression):
     assert run_queued_job(cluster, expression, shutil.rmtree) == EXPECTED_IDS
 
 
-def test_default_argument_reaches_other_files_after_an_edit_of_a_sent_one(cluster):
-    expression = "int(path.read_text()) for path in directory.glob('*.txt')"
+@pytest.mark.parametrize(
+    "expression",
+    [
+        RELATIVE_READS["default_argument"],
+        "int(path.read_text()) for path in root.rglob('a.txt')",
+        "int(path.read_text()) for path in root.glob('**/a.txt')",
+        "int(open(f'{parent}/a.txt').read()) for parent, _, names in os.walk(root) if 'a.txt' in names",
+    ],
+    ids=["glob", "rglob", "recursive_pattern", "walk"],
+)
+def test_default_argument_reaches_other_files_after_an_edit_of_a_sent_one(cluster, expression):
     assert run_queued_job(cluster, expression, lambda project: (project / "limit.txt").write_text("9")) == EXPECTED_IDS
     cluster.close()
     assert (cluster.directory / "project/lists/a.txt").exists()
@@ -105,3 +122,8 @@ def test_call_reads_the_programs_arguments_and_they_join_its_identity(tmp_path):
     first, second, repeated = (run_python("program.py", *items, cwd=tmp_path).split() for items in ("1", "12", "1"))
     assert (first[0], second[0]) == ("4", "3")
     assert first[1] == repeated[1] != second[1]
+
+
+def test_call_parses_the_programs_intermixed_arguments(tmp_path):
+    expression = "argparse.ArgumentParser().parse_known_intermixed_args()[1]"
+    assert evaluate_on_worker(tmp_path, {}, "import argparse\nsys.argv.append('a')", f"lambda: {expression}") == "['a']"

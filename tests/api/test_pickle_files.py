@@ -117,3 +117,13 @@ def test_module_cannot_cache_one_functions_copy_of_a_class(tmp_path):
     body = "return bool(models.load_model(partita.get_file_path('model.pkl')))"
     output = run_file_program(tmp_path, "import models\nclass Model: pass", "Model()", body)
     assert "Move that definition into a module" in output
+
+
+def test_module_loads_its_own_class_under_the_name_of_the_main_program(tmp_path):
+    module = "import pickle, sys\nclass Model: pass\nsys.modules['__main__'].Model = Model\n"
+    (tmp_path / "models.py").write_text(module + "def load_model(path): return pickle.load(open(path, 'rb'))")
+    definitions = "import models\npathlib.Path('model.pkl').write_bytes(b'c__main__\\nModel\\n)R.')"
+    body = "return type(models.load_model(partita.get_file_path('model.pkl'))) is models.Model"
+    program = FILE_PROGRAM.replace('pathlib.Path("model.pkl").write_bytes(pickle.dumps({value}))', "")
+    program = program.format(definitions=definitions, body=body)
+    assert subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path) == b"[True, True]\n"

@@ -11,14 +11,16 @@ LABELS, ORDER = [repr(os.getenv)], "ab"
 def get(name): return globals()[name]
 """
 LOGURU_PACKAGE = """
-import os
+import os, types
 class Core:
-    def __init__(self): self.created_at, self.sinks = os.urandom(8), []
+    def __init__(self): self.created_at, self.sinks, self.levels = os.urandom(8), [], {}
 class Logger:
     def __init__(self, core, extra): self._core, self._extra = core, extra
     def add(self, path): self._core.sinks.append(open(path, "a"))
     def bind(self, **extra): return Logger(self._core, extra)
     def debug(self, text): return text
+    def level(self, name, no): self._core.levels[name] = types.SimpleNamespace(no=no)
+    def log(self, name): return self._core.levels[name].no
 logger = Logger(Core(), {})
 """
 AUTOMATON_PACKAGE = """
@@ -86,6 +88,11 @@ def test_each_process_has_its_own_loguru_logger(tmp_path):
     module += "def get(): return logger.debug('a') + bound.debug('b')"
     assert compute_identity(tmp_path, module) == compute_identity(tmp_path, module)
     assert evaluate_on_worker(tmp_path, FILES | {"rules.py": module}, "import rules", "rules.get") == "'ab'"
+
+
+def test_worker_has_the_loguru_levels_of_the_main_program(tmp_path):
+    definitions = "from loguru import logger\nlogger.level('ROW', no=15)"
+    assert evaluate_on_worker(tmp_path, FILES, definitions, "lambda: logger.log('ROW')") == "15"
 
 
 def test_automaton_is_identified_by_its_content(tmp_path):

@@ -40,7 +40,7 @@ from partita.udf.state_digest import Description, StateHasher
 from partita.udf.variables import VariableKey, list_variables, map_installed_variables
 
 _MODULE_NAME_PATTERN = re.compile(r"\w+(\.\w+)*")
-_ARGUMENT_NAMES = {"argv", "parse_args", "parse_known_args"}
+_ARGUMENT_NAMES = {"argv", "parse_args", "parse_known_args", "parse_intermixed_args", "parse_known_intermixed_args"}
 
 
 class Dependencies:

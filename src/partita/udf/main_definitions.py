@@ -13,7 +13,7 @@ from typing import Any
 from partita.model.errors import UsageError
 from partita.udf.calls import iterate_with_wrapper
 from partita.udf.function_files import read_function_file
-from partita.udf.modules import get_module_kind
+from partita.udf.modules import get_importable_name, get_module_kind
 
 
 def find_main_definitions(file_paths: Sequence[Path]) -> dict[str, object]:
@@ -64,6 +64,8 @@ def call_with_main_definitions(definitions: dict[str, object], function: Callabl
 def _get_definition(definitions: dict[str, object], name: str) -> object:
     if name not in definitions:
         raise AttributeError(f"module '__main__' has no attribute {name!r}")
+    if get_importable_name(definitions[name]):  # All functions share it.
+        return definitions[name]
     for frame, _ in traceback.walk_stack(sys._getframe()):
         if get_module_kind(module_name := str(frame.f_globals.get("__name__"))) == "shipped":
             raise UsageError(

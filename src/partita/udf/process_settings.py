@@ -17,6 +17,7 @@ from partita.model.recursion_limit import get_program_recursion_limit
 from partita.udf.modules import get_module_kind
 
 _DECIMAL_FIELDS = ("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+_LOGURU_LEVEL_NAMES = ("TRACE", "DEBUG", "INFO", "SUCCESS", "WARNING", "ERROR", "CRITICAL")
 
 
 class Setting:
@@ -95,6 +96,17 @@ def _is_program_function(value: object) -> bool:
     return type(value) is FunctionType and get_module_kind(str(value.__globals__.get("__name__"))) != "installed"
 
 
+def _get_loguru_levels() -> dict[str, int]:
+    """Returns the severities of the added levels. Unlike its sinks, they decide whether logger.log raises."""
+    levels = sys.modules["loguru"].logger._core.levels if "loguru" in sys.modules else {}
+    return {name: levels[name].no for name in sorted(levels) if name not in _LOGURU_LEVEL_NAMES}
+
+
+def _set_loguru_levels(severities: dict[str, int]) -> None:
+    for name in severities.keys() - _get_loguru_levels():
+        importlib.import_module("loguru").logger.level(name, no=severities[name])
+
+
 PICKLE_REDUCERS = Setting(_get_reducers, copyreg.dispatch_table.update)
 CSV_DIALECTS = Setting(_get_dialects, _set_dialects)
 LOCALE = Setting(_set_locale, _set_locale)
@@ -105,10 +117,12 @@ DEFAULT_DECIMAL_CONTEXT = Setting(_get_default_context, _set_default_context)
 CSV_FIELD_LIMIT = Setting(csv.field_size_limit, csv.field_size_limit)
 THREAD_STACK_SIZE = Setting(_get_stack_size, threading.stack_size)
 NUMPY_ERROR_MODES = Setting(lambda: _import_numpy().geterr(), lambda modes: _import_numpy().seterr(**modes))
+LOGURU_LEVELS = Setting(_get_loguru_levels, _set_loguru_levels)
 
 PACKAGES = {
     **dict.fromkeys(("LOCALE", "INTEGER_DIGIT_LIMIT", "RECURSION_LIMIT", "WARNING_FILTERS", "DEFAULT_DECIMAL_CONTEXT")),
     **dict.fromkeys(("CSV_DIALECTS", "CSV_FIELD_LIMIT", "THREAD_STACK_SIZE", "PICKLE_REDUCERS")),
     "NUMPY_ERROR_MODES": "numpy",
+    "LOGURU_LEVELS": "loguru",
 }
 """By variable name, the package that a function must use to depend on it. None for the standard library."""

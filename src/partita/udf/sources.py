@@ -16,6 +16,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from partita.model.errors import PermanentTaskError, UsageError
+from partita.udf.mirror_links import MirrorLinks
 from partita.udf.modules import import_installed_modules
 from partita.udf.native_files import check_file_contents, check_opened_files, hash_environment
 from partita.udf.variables import VariableKey
@@ -208,16 +209,7 @@ def _provide_data_files(tree: SourceTree) -> Iterator[str]:
     os.makedirs(prefix + tree.working_directory, exist_ok=True)
     with _redirect_absolute_paths({path: prefix + path for path in tree.data_files}):
         yield prefix
-    _link_other_entries(prefix)
-
-
-def _link_other_entries(prefix: str) -> None:
-    """A default argument or another object may keep a mirrored path, through which a call reaches further files."""
-    for directory, directory_names, file_names in list(os.walk(prefix)):
-        original = directory.removeprefix(prefix) or "/"
-        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-            for name in set(os.listdir(original)).difference(directory_names, file_names):
-                os.symlink(os.path.join(original, name), os.path.join(directory, name))
+    MirrorLinks(prefix, is_importing).link_other_entries()
 
 
 def _has_content(path: str, content: bytes) -> bool:
