@@ -4,7 +4,7 @@ import os
 import signal
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from types import FrameType
@@ -22,15 +22,22 @@ def install_interrupt_handlers() -> None:
 
 
 @contextmanager
-def restore_interrupts(*kept_errors: type[Exception]) -> Iterator[None]:
-    """DuckDB and extension modules replace KeyboardInterrupt by their own errors. Also usable as a decorator."""
+def restore_interrupts(*kept_errors: type[Exception]) -> Iterator[Callable[[], bool]]:
+    """DuckDB and extension modules replace KeyboardInterrupt by their own errors. Also usable as a decorator.
+
+    Yields a function that returns whether a signal has arrived, for code that continues after such an error.
+    """
+
+    def is_interrupted() -> bool:
+        return len(_received_signals) > signal_count
+
     signal_count = len(_received_signals)
     try:
-        yield
+        yield is_interrupted
     except kept_errors:
         raise
     except Exception as error:
-        if len(_received_signals) > signal_count:
+        if is_interrupted():
             raise KeyboardInterrupt from error
         raise
 

@@ -5,8 +5,9 @@ Progress is measured in CPU time. Unlike a deadline, that does not limit how man
 
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import CancelledError, Future, wait
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any
 
@@ -16,7 +17,7 @@ from partita.control.threads import Result
 
 MIN_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 1.0
-_abandonment: ContextVar[threading.Event] = ContextVar("abandonment")
+_abandonment_check: ContextVar[Callable[[], bool]] = ContextVar("abandonment_check")
 
 
 def call_unless_blocked(
@@ -30,7 +31,7 @@ def call_unless_blocked(
     abandonment = threading.Event()
 
     def call_function() -> Result:
-        _abandonment.set(abandonment)
+        _abandonment_check.set(abandonment.is_set)
         return function()
 
     call_thread = CallThread.take_thread()
@@ -49,9 +50,19 @@ def call_unless_blocked(
     return future.result()
 
 
+@contextmanager
+def abandon_if(is_abandoned: Callable[[], bool]) -> Iterator[None]:
+    """During the block, check_not_abandoned raises in this thread once is_abandoned returns True."""
+    token = _abandonment_check.set(is_abandoned)
+    try:
+        yield
+    finally:
+        _abandonment_check.reset(token)
+
+
 def check_not_abandoned() -> None:
-    """Raises CancelledError in a thread of call_unless_blocked whose caller no longer waits."""
-    if (abandonment := _abandonment.get(None)) and abandonment.is_set():
+    """Raises CancelledError in a thread of call_unless_blocked whose caller no longer waits, or as abandon_if says."""
+    if (is_abandoned := _abandonment_check.get(None)) and is_abandoned():
         raise CancelledError
 
 

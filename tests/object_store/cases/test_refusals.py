@@ -10,7 +10,8 @@ from partita.files.s3 import client, revocable_requests
 from partita.storage.delta.request_log import RequestLog
 from partita.storage.posix import PosixStorage
 from tests.support import object_store
-from tests.support.command import run_command, write_pages
+from tests.support.cluster import wait_until
+from tests.support.command import finish_command, run_command, start_command, write_pages
 from tests.support.delta import assert_table_equals
 from tests.support.object_store import BUCKET, get_key, put_object, read_object
 
@@ -77,6 +78,17 @@ def test_planning_waits_for_an_outage(query, url, proxy, tmp_path):
     fault = proxy.add_fault("list-type", 503, 15)
     assert "planning is stalled" in run_command("run", "job.sql", "--slots=1", cwd=tmp_path).stderr
     assert fault.count == 0 and (tmp_path / "output/_manifest.json").exists()
+
+
+def test_interrupt_ends_planning_that_waits_for_an_outage(query, url, proxy, tmp_path):
+    put_object(f"{url}/pages.parquet", (tmp_path / "pages.parquet").read_bytes())
+    (tmp_path / "job.sql").write_text(f"COPY (FROM '{url}/*.parquet') TO 'output' (FORMAT parquet)")
+    fault = proxy.add_fault("GET .*/pages.parquet", 503, 30)
+    process = start_command("run", "job.sql", "--slots=1", cwd=tmp_path)
+    wait_until(lambda: fault.match_count >= 2, "the planner reads the input")
+    process.terminate()
+    assert finish_command(process).exit_code == 130
+    assert not (tmp_path / "output").exists()
 
 
 def test_key_with_a_control_character_affects_only_the_globs_that_match_it(query, url, tmp_path):

@@ -10,6 +10,7 @@ from partita.cli.report_file import remove_earlier_report
 from partita.cli.terminal import print_message
 from partita.cli.watchdog import exit_when_blocked
 from partita.client.local_cluster import LocalCluster
+from partita.client.watchdog import abandon_if
 from partita.control.start_up import freeze_new_objects, run_during_block
 from partita.model.errors import UsageError
 
@@ -85,7 +86,11 @@ def _run_on_shared_cluster(arguments: argparse.Namespace) -> ExitCode:
 
     try:
         request = _read_request(arguments)
-        with restore_interrupts(), exit_when_blocked(request.stall_timeout_seconds):
+        with (
+            restore_interrupts() as is_interrupted,
+            abandon_if(is_interrupted),
+            exit_when_blocked(request.stall_timeout_seconds),
+        ):
             submission = submit_to_cluster(arguments.storage, request, connection)
     except KeyboardInterrupt:
         print_message("interrupted during submission. `partita status` shows whether the job exists.")
@@ -110,7 +115,11 @@ def _run_on_local_cluster(cluster: LocalCluster, arguments: argparse.Namespace) 
     run = LocalRun(cluster)
     try:
         request = _read_request(arguments)
-        with restore_interrupts(), exit_when_blocked(request.stall_timeout_seconds):
+        with (
+            restore_interrupts() as is_interrupted,
+            abandon_if(is_interrupted),
+            exit_when_blocked(request.stall_timeout_seconds),
+        ):
             submission = run.submit(request)
         if submission is not None:
             _announce_submission(submission)
