@@ -49,6 +49,8 @@ def format_script(view_sql, query, output):
         "SELECT language, quantile_cont(score::FLOAT, [0.37, 1]), quantile_disc(url, 0.9) FROM pages GROUP BY ALL",
         "SELECT language, day, quantile_cont(score::DECIMAL(9, 3), 0.37) FILTER (id > 99) FROM pages GROUP BY ALL",
         "SELECT language, mad(score), mode(url ORDER BY id), round(entropy(score), 9) FROM pages GROUP BY ALL",
+        "SELECT id % 199, mad(((hash(id)::HUGEINT % 1e18::BIGINT - 5e17::BIGINT) * 0.0001)::DECIMAL(18, 4)), "
+        "mad((hash(id) % 1e17::BIGINT)::DECIMAL(17)) FROM pages WHERE id < 900 GROUP BY ALL",
         *(
             f"SELECT language, mad({time}), quantile_cont({time}, 0.37) FROM pages GROUP BY language"
             for time in ("seen_at::TIMESTAMPTZ", "seen_at::DATE", "seen_at::TIME")

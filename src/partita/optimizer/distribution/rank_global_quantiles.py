@@ -17,6 +17,7 @@ from partita.ir.expressions import (
     build_formula,
     build_null_test,
     build_sort_key,
+    build_string,
     substitute_attributes,
 )
 from partita.ir.operators import Aggregate, Filter, Join, Operator, Project, TopK, Window, transform_bottom_up
@@ -38,6 +39,7 @@ from partita.ir.types import (
 from partita.optimizer.distribution.partitioned_forms import build_group_keys, needs_partitioned_form
 
 _MAX_SHORT_DECIMAL_PRECISION, _MAX_DECIMAL_PRECISION = 18, 38
+_ONE_HALF = build_cast(build_string("0.5"), DOUBLE)
 _MIDDLE_RANKS = ("({0} + 1) // 2", "CASE WHEN {0} % 2 = 0 THEN {0} // 2 + 1 END")
 """An odd row count {0} selects one value, because interpolating a value with itself can change it."""
 _QUANTILE_RANK = "greatest(1, {0} - floor({0} - {0} * {1}))"
@@ -131,8 +133,12 @@ def _compute_call(
     assert isinstance(value, Attribute)
     if call.name == "mad":
         rows, deviation = _define_deviation(rows, keys, call, context)
-        median, median_call = context.copy_attribute(deviation), replace(call, name="median", type=deviation.type)
-        medians = _compute_call(rows, keys, median, replace(median_call, arguments=(deviation,)), context)
+        median_call = replace(call, name="median", arguments=(deviation,), type=deviation.type)
+        if isinstance(value.type, DecimalType) and value.type.precision == _MAX_SHORT_DECIMAL_PRECISION:
+            # The deviation is a long decimal, whose median DuckDB would interpolate with another formula.
+            median_call = replace(call, name="quantile_cont", arguments=(deviation, _ONE_HALF))
+        median = context.create_attribute("deviation", median_call)
+        medians = _compute_call(rows, keys, median, median_call, context)
         template = "{0} - make_timestamp(0)" if result.type == INTERVAL else "{0}"
         return Project(medians, (*keys, result), {result: build_formula(template, [median], result.type)})
     count_call = AggregateCall("count_star", (), BIGINT)
