@@ -1,6 +1,7 @@
 """Planning and the tasks' SQL grow about linearly with the size of a script. The tests count calls and nodes."""
 
 import re
+import shutil
 import sys
 from contextlib import contextmanager
 
@@ -11,6 +12,7 @@ from partita.duckdb_adapter.binder import Binder
 from partita.duckdb_adapter.script import parse_script
 from partita.model import thresholds
 from partita.model.settings import JobSettings
+from partita.model.table import TableOptions
 from partita.planner import planner
 from tests.support.inline import run_script
 from tests.support.oracle import assert_matches_duckdb
@@ -88,6 +90,16 @@ def build_self_inserts(pages, count):
     return f"CREATE TABLE t AS SELECT id, score FROM {pages};" + "".join(statements) + format_copy("FROM t")
 
 
+def build_unions(pages, count, text="text", query="FROM t"):
+    union = f"SELECT id, score, {text} AS text FROM t WHERE score < 99 UNION ALL FROM t WHERE score >= 99"
+    return f"CREATE TABLE t AS FROM {pages};" + f"CREATE OR REPLACE TABLE t AS {union};" * count + format_copy(query)
+
+
+def build_self_joins(pages, count):
+    statement = "CREATE OR REPLACE TABLE t AS SELECT a.* FROM t a JOIN t b USING (id) WHERE b.score <> 1;"
+    return f"CREATE TABLE t AS FROM {pages};" + statement * count + format_copy("FROM t")
+
+
 def build_outputs(pages, count):
     return "".join(format_copy(f"FROM {pages} WHERE id % {count} = {index}", f"part{index}") for index in range(count))
 
@@ -124,6 +136,38 @@ def test_chain_of_self_inserts_keeps_the_order_of_insertion(tmp_path, pages):
 def test_chain_of_ctes_may_exceed_the_recursion_limit(tmp_path, pages):
     steps = "".join(f", c{i + 1} AS (SELECT id, score + 1 AS score FROM c{i} WHERE id <> {i})" for i in range(300))
     check_rows(format_copy(f"WITH c0 AS (FROM {pages} ORDER BY score DESC, id){steps} FROM c300 LIMIT 7"), tmp_path)
+
+
+def test_chain_of_ctes_over_several_files_may_exceed_the_recursion_limit(tmp_path, pages):
+    shutil.copy(tmp_path / "pages.parquet", tmp_path / "pages2.parquet")
+    steps = "".join(f", c{i + 1} AS (SELECT id + 1 AS id FROM c{i} WHERE id <> -1)" for i in range(400))
+    assert plan_script(format_copy(f"WITH c0 AS (FROM '{tmp_path}/pages*.parquet'){steps} FROM c400"), tmp_path).stages
+
+
+def test_several_outputs_keep_the_cuts_in_a_chain_of_tables(tmp_path, pages):
+    statement = "CREATE OR REPLACE TABLE t AS SELECT id + 1 AS id FROM t WHERE id <> -1;"
+    outputs = format_copy("FROM t") + format_copy("SELECT count(*) AS row_count FROM t", "count")
+    plan = plan_script(f"CREATE TABLE t AS FROM {pages};" + statement * 400 + outputs, tmp_path)
+    assert max(stage.sql.count("SELECT") for stage in plan.stages) < 400
+
+
+@pytest.mark.parametrize("value", ["text", "text || 'x'"])
+def test_summary_does_not_follow_each_path_of_a_chain(tmp_path, pages, value):
+    text = build_unions(pages, 20, value, "SELECT id, length(text) AS length FROM t")
+    with count_calls(10**7):
+        plan_script(text, tmp_path)
+    check_rows(text, tmp_path)
+
+
+def test_lineage_does_not_follow_each_path_of_a_chain(tmp_path, pages):
+    with count_calls(10**7):
+        plan_script(build_self_joins(pages, 20), tmp_path, JobSettings(broadcast_limit_bytes=0))
+
+
+@pytest.mark.parametrize("build_script", [build_unions, build_self_joins])
+def test_origins_of_a_refresh_do_not_follow_each_path_of_a_chain(tmp_path, pages, build_script):
+    with count_calls(10**7):
+        plan_script(build_script(pages, 20), tmp_path, JobSettings(table=TableOptions()))
 
 
 def test_sample_queries_do_not_grow_with_the_outputs(tmp_path, pages, monkeypatch):

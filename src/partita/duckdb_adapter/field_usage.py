@@ -81,6 +81,8 @@ def _find_field_usage(binder: Binder, query: str, table_names: Sequence[str]) ->
         plan = binder.optimize_query(query, disabled_optimizers)
     except PlanningError:  # A star may have passed the probe to something that rejects it.
         return [FieldUsage()] * len(table_names)
+    except RecursionError:  # With its CTEs inlined, a long chain nests too deeply to be decoded.
+        return [FieldUsage()] * len(table_names)
     finally:
         binder.run_statement("ROLLBACK")
     paths: dict[str, set[tuple[str, ...]]] = {name: set() for name in table_names}

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import fields, is_dataclass, replace
+from dataclasses import dataclass, field, fields, is_dataclass, replace
 from typing import Any
 
 from partita.ir.context import PlanContext
@@ -25,6 +25,22 @@ from partita.ir.operators import (
 from partita.ir.recursion import Recursion, RecursiveScan
 from partita.ir.types import ScalarType
 from partita.ir.widths import MIN_ELEMENT_WIDTH
+
+
+@dataclass
+class VisitBudget:
+    """Limits a rewrite that enters a shared subplan once for each path to it, because n subplans may have 2^n paths."""
+
+    remaining_repeat_count: int = 64
+    _visited_ids: set[int] = field(default_factory=set)
+
+    def try_visit(self, shared_id: int) -> bool:
+        """The first visit of each subplan is always permitted."""
+        if shared_id not in self._visited_ids:
+            self._visited_ids.add(shared_id)
+            return True
+        self.remaining_repeat_count -= 1
+        return self.remaining_repeat_count >= 0
 
 
 def make_repeatable(operator: Operator, context: PlanContext) -> Operator:

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from itertools import accumulate, compress
 
 from partita.ir import operators as op
 from partita.ir.context import PlanContext
@@ -18,7 +19,7 @@ from partita.ir.expressions import (
     find_attributes,
 )
 from partita.ir.positions import add_scan_position, add_virtual_column
-from partita.ir.sharing import read_shared_attribute, rename_shared_attributes
+from partita.ir.sharing import read_shared_attribute, rename_shared_attributes, walk_plan
 from partita.ir.stack import call_with_free_stack
 from partita.ir.types import UBIGINT, ScalarType, contains_type, get_fixed_width
 from partita.ir.uniqueness import is_lookup_join, is_unique
@@ -26,6 +27,9 @@ from partita.model.plan import ROW_GROUP_ID_COLUMN
 from partita.optimizer.estimates import estimate_width
 from partita.optimizer.fingerprints import Fingerprints, fingerprint_column, fingerprint_expression, is_repeatable
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, replace_row_input
+
+_MAX_REPEATED_BRANCH_COUNT = 32
+"""A shared subplan has a branch for each path to a scan, and a chain of n that are each read twice has 2^n paths."""
 
 
 @dataclass(frozen=True)
@@ -100,13 +104,16 @@ _Traced = tuple[op.Operator, list[Origin]]
 
 def trace_origins(operator: op.Operator, context: PlanContext) -> _Traced:
     """Returns operator with the attributes of all its origins, and with every attribute that a projection dropped."""
+    max_branch_count = _MAX_REPEATED_BRANCH_COUNT + sum(isinstance(n, op.Scan) for n in walk_plan(operator, context))
     # A branch keeps the definitions of a shared subplan, whose ids must not also name the values of another row.
-    return _Tracer(context).trace_operator(rename_shared_attributes(operator, context))
+    return _Tracer(context, max_branch_count).trace_operator(rename_shared_attributes(operator, context))
 
 
 @dataclass
 class _Tracer:
     context: PlanContext
+    max_branch_count: int
+    """Of a shared subplan's origins, only the first ones with up to this many branches in total are kept."""
     shared_origins: dict[int, list[Origin]] = field(default_factory=dict)
 
     def trace_operator(self, operator: op.Operator) -> _Traced:
@@ -170,9 +177,9 @@ class _Tracer:
     def _trace_shared_scan(self, scan: op.SharedScan) -> _Traced:
         shared_id, shared = scan.shared_id, self.context.shared
         if shared_id not in self.shared_origins:
-            shared[shared_id], self.shared_origins[shared_id] = call_with_free_stack(
-                self.trace_operator, shared[shared_id]
-            )
+            shared[shared_id], candidates = call_with_free_stack(self.trace_operator, shared[shared_id])
+            totals = accumulate(len(origin.branches) for origin in candidates)
+            self.shared_origins[shared_id] = list(compress(candidates, (n <= self.max_branch_count for n in totals)))
         origins = []
         for origin in self.shared_origins[shared_id]:
             names = {}

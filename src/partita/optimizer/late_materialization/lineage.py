@@ -31,6 +31,7 @@ from partita.ir.operators import (
 )
 from partita.ir.positions import add_row_id, add_scan_position
 from partita.ir.sharing import (
+    VisitBudget,
     calls_python,
     copy_operator,
     list_open_recursion_ids,
@@ -132,6 +133,7 @@ class _Tracer:
     """The recipes may read only derived attributes."""
     untraceable_ids: set[int] = field(default_factory=set)
     """Shared subplans without a lineage. A chain of n tables that are each read twice has 2^n paths."""
+    budget: VisitBudget = field(default_factory=VisitBudget)
 
     def trace_operator(self, operator: Operator, used: Set[Attribute]) -> Lineage | None:
         """used holds the attributes that decide on rows above operator, and so are computed before the fetch."""
@@ -259,7 +261,7 @@ class _Tracer:
         return replace(lineage, derived=derived.keys(), recipes=recipes)
 
     def _trace_shared_scan(self, scan: SharedScan, used: Set[Attribute]) -> Lineage | None:
-        if scan.shared_id in self.untraceable_ids:
+        if scan.shared_id in self.untraceable_ids or not self.budget.try_visit(scan.shared_id):
             return None
         origins = dict(zip(scan.outputs, scan.origins, strict=True))
         if not (

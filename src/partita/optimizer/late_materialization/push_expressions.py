@@ -5,7 +5,7 @@ side with NULL, since it might not map NULL to NULL.
 """
 
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from functools import cache
 
 from partita.duckdb_adapter.function_properties import can_fail, is_volatile
@@ -24,7 +24,7 @@ from partita.ir.operators import (
     Window,
     transform_bottom_up,
 )
-from partita.ir.sharing import list_shared_ids, read_shared_attribute, walk_plan
+from partita.ir.sharing import VisitBudget, list_shared_ids, read_shared_attribute, walk_plan
 from partita.ir.stack import call_with_free_stack
 from partita.ir.structs import MEMBER_FUNCTIONS, PACKING_FUNCTIONS, fold_members
 from partita.ir.widths import estimate_value_width
@@ -73,7 +73,8 @@ def _push_expressions(root: Operator, is_moved: Callable[[Call], bool], context:
             if not isinstance(value, Call) or value.name == "LAMBDA":
                 return value
             for index, child in enumerate(children if is_moved(value) and not can_fail(value) else ()):
-                if find_attributes(value) <= set(child.attributes) and (moved := _move_into(child, value, context)):
+                is_computable = find_attributes(value) <= set(child.attributes)
+                if is_computable and (moved := _Mover(context).move_into(child, value)):
                     children[index], attribute = moved
                     return attribute
             return replace(value, arguments=tuple(map(rewrite_value, value.arguments)))
@@ -112,58 +113,74 @@ def map_operands(operator: Operator, transform: Callable[[Expression], Expressio
 
 
 def compute_value(operator: Operator, value: Expression, context: PlanContext) -> _Computed:
-    if isinstance(value, Attribute):
-        return operator, value
-    name = value.name if isinstance(value, Call) else "value"
-    return _move_into(operator, value, context) or context.define_attribute(operator, name, value)
+    return _Mover(context).compute_value(operator, value)
 
 
-def _move_into(operator: Operator, value: Expression, context: PlanContext) -> _Computed | None:
-    """Returns None if value would only pass row-wise operators, and unpack no struct."""
-    match operator:
-        case Project():
-            return _move_into_projection(operator, value, context)
-        case Fetch() if find_attributes(value) <= set(operator.child.attributes):
-            child, result = compute_value(operator.child, value, context)
-            carried = tuple(dict.fromkeys([*operator.child.attributes, result]))
-            return replace(operator, child=Project(child, carried, {})), result
-        case SharedScan():
-            value = substitute_attributes(value, dict(zip(operator.outputs, operator.origins, strict=True)))
-            shared_id = operator.shared_id
-            context.shared[shared_id], origin = call_with_free_stack(
-                compute_value, context.shared[shared_id], value, context
-            )
-            return read_shared_attribute(operator, origin, context)
-        case UnionAll():
-            branches, origins = [], []
-            for branch, columns in zip(operator.branches, operator.origins, strict=True):
-                branch_value = substitute_attributes(value, dict(zip(operator.outputs, columns, strict=True)))
-                branch, origin = compute_value(branch, branch_value, context)
-                branches.append(branch)
-                origins.append((*columns, origin))
-            output = context.copy_attribute(origin)
-            return UnionAll(tuple(branches), (*operator.outputs, output), tuple(origins)), output
-    move_value = _move_into if is_row_wise(operator) else compute_value
-    for child in list_row_inputs(operator):
-        if find_attributes(value) <= set(child.attributes) and (moved := move_value(child, value, context)):
-            return replace_row_input(operator, child, moved[0]), moved[1]
-    return None
+@dataclass(frozen=True)
+class _Mover:
+    """Moves one expression."""
 
+    context: PlanContext
+    _shared_results: dict[tuple[int, Expression], Attribute] = field(default_factory=dict)
+    _budget: VisitBudget = field(default_factory=lambda: VisitBudget(remaining_repeat_count=8))
+    """Each path to a shared subplan may give the expression another form."""
 
-def _move_into_projection(project: Project, value: Expression, context: PlanContext) -> _Computed | None:
-    inlined = substitute_attributes(value, project.definitions)
-    for result, definition in project.definitions.items():
-        if definition == inlined and result in project.outputs and not is_volatile(definition):
-            return project, result
-    folded = fold_members(inlined)
-    if is_volatile(folded) and not is_volatile(value):  # value may have a TRY, which rejects a volatile call.
+    def compute_value(self, operator: Operator, value: Expression) -> _Computed:
+        if isinstance(value, Attribute):
+            return operator, value
+        name = value.name if isinstance(value, Call) else "value"
+        return self.move_into(operator, value) or self.context.define_attribute(operator, name, value)
+
+    def move_into(self, operator: Operator, value: Expression) -> _Computed | None:
+        """Returns None if value would only pass row-wise operators, and unpack no struct."""
+        match operator:
+            case Project():
+                return self._move_into_projection(operator, value)
+            case Fetch() if find_attributes(value) <= set(operator.child.attributes):
+                child, result = self.compute_value(operator.child, value)
+                carried = tuple(dict.fromkeys([*operator.child.attributes, result]))
+                return replace(operator, child=Project(child, carried, {})), result
+            case SharedScan():
+                return self._move_into_subplan(operator, value)
+            case UnionAll():
+                branches, origins = [], []
+                for branch, columns in zip(operator.branches, operator.origins, strict=True):
+                    branch_value = substitute_attributes(value, dict(zip(operator.outputs, columns, strict=True)))
+                    branch, origin = self.compute_value(branch, branch_value)
+                    branches.append(branch)
+                    origins.append((*columns, origin))
+                output = self.context.copy_attribute(origin)
+                return UnionAll(tuple(branches), (*operator.outputs, output), tuple(origins)), output
+        move_value = self.move_into if is_row_wise(operator) else self.compute_value
+        for child in list_row_inputs(operator):
+            if find_attributes(value) <= set(child.attributes) and (moved := move_value(child, value)):
+                return replace_row_input(operator, child, moved[0]), moved[1]
         return None
-    is_simplified = folded != inlined
-    if sum(1 for _ in walk_expression(folded)) > _MAX_INLINED_NODE_COUNT or can_fail(folded):
-        moved = context.define_attribute(project.child, "member", folded) if is_simplified else None
-    else:
-        moved = (compute_value if is_simplified else _move_into)(project.child, folded, context)
-    if moved is None:
-        return None
-    # The attributes that project omits must stay hidden, because a fetch above it defines them again.
-    return Project(moved[0], tuple(dict.fromkeys([*project.outputs, moved[1]])), project.definitions), moved[1]
+
+    def _move_into_subplan(self, scan: SharedScan, value: Expression) -> _Computed | None:
+        value = substitute_attributes(value, dict(zip(scan.outputs, scan.origins, strict=True)))
+        shared, shared_id = self.context.shared, scan.shared_id
+        if (shared_id, value) not in self._shared_results:
+            if not self._budget.try_visit(shared_id):
+                return None
+            shared[shared_id], origin = call_with_free_stack(self.compute_value, shared[shared_id], value)
+            self._shared_results[shared_id, value] = origin
+        return read_shared_attribute(scan, self._shared_results[shared_id, value], self.context)
+
+    def _move_into_projection(self, project: Project, value: Expression) -> _Computed | None:
+        inlined = substitute_attributes(value, project.definitions)
+        for result, definition in project.definitions.items():
+            if definition == inlined and result in project.outputs and not is_volatile(definition):
+                return project, result
+        folded = fold_members(inlined)
+        if is_volatile(folded) and not is_volatile(value):  # value may have a TRY, which rejects a volatile call.
+            return None
+        is_simplified = folded != inlined
+        if sum(1 for _ in walk_expression(folded)) > _MAX_INLINED_NODE_COUNT or can_fail(folded):
+            moved = self.context.define_attribute(project.child, "member", folded) if is_simplified else None
+        else:
+            moved = (self.compute_value if is_simplified else self.move_into)(project.child, folded)
+        if moved is None:
+            return None
+        # The attributes that project omits must stay hidden, because a fetch above it defines them again.
+        return Project(moved[0], tuple(dict.fromkeys([*project.outputs, moved[1]])), project.definitions), moved[1]

@@ -20,6 +20,7 @@ from partita.ir.sharing import (
     skips_invalid_rows,
     walk_plan,
 )
+from partita.model import thresholds
 from partita.optimizer.late_materialization.row_flow import list_row_inputs, replace_row_input
 
 _Definitions = dict[Attribute, Expression]
@@ -163,6 +164,8 @@ def _inline_row_steps(root: op.Operator, context: PlanContext) -> op.Operator:
             return reader
         definition = context.shared[reader.shared_id]
         if not isinstance(split_row_steps(definition)[0], op.SharedScan):
+            return reader
+        if op.measure_depth(definition) > thresholds.MAX_TABLE_DEPTH:  # Its exchange cuts a long chain.
             return reader
         copy, mapping = copy_operator(definition, context)
         return op.Project(

@@ -114,7 +114,7 @@ def _check_query(owner: str, query: _Query, engine: Engine) -> None:
     try:
         actual = engine.describe_query(f"WITH {definitions} {sql}" if definitions else sql)
     except PlanningError as error:
-        if "expression depth limit" in str(error):
+        if "expression depth limit" in str(error) or "Maximum tree depth" in str(error):
             raise RecursionError(f"a query of {owner} exceeds DuckDB's max_expression_depth") from error
         raise InvalidPlanError(f"a query of {owner} does not bind: {str(error).splitlines()[0]}") from error
     expected = [(column.name or name, column.type) for column, (name, _) in zip(columns, actual, strict=False)]
