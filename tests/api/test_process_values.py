@@ -2,7 +2,14 @@
 
 import pytest
 
-from tests.support.stored_functions import evaluate_on_worker, run_python, write_files
+from tests.support.stored_functions import (
+    ProgramError,
+    call_stored_function,
+    evaluate_on_worker,
+    run_python,
+    store_function,
+    write_files,
+)
 
 ADDRESS_PACKAGE = """
 import os
@@ -102,3 +109,27 @@ def test_automaton_is_identified_by_its_content(tmp_path):
     ]
     assert identities[0] == identities[1]
     assert len(set(identities)) == 4
+
+
+MODEL_HEADERS = {
+    "msgspec": "import msgspec\nclass Options(msgspec.Struct):\n    offset: object = {}",
+    "pydantic": "import types\nclass Options:\n"
+    "    __pydantic_fields__ = dict(offset=types.SimpleNamespace(default={}, alias=None, metadata=[]))",
+}
+
+
+@pytest.mark.parametrize("package", MODEL_HEADERS)
+def test_field_default_of_a_modules_model_is_hashed_and_compared(tmp_path, monkeypatch, package):
+    module = "import os\n" + MODEL_HEADERS[package].format("os.environ['OFFSET']") + "\ndef get(): return Options()"
+    first, repeated, second = (compute_identity(tmp_path, module, OFFSET=offset) for offset in "112")
+    assert first == repeated != second
+    monkeypatch.setenv("OFFSET", "1")
+    code = store_function(tmp_path, {}, "import rules", "rules.get")
+    with pytest.raises(ProgramError, match=r"another value of rules\.Options"):
+        call_stored_function(code, tmp_path, OFFSET="2")
+
+
+@pytest.mark.parametrize("package", MODEL_HEADERS)
+def test_unused_field_default_may_differ_in_each_import(tmp_path, package):
+    module = "import time\n" + MODEL_HEADERS[package].format("time.time()") + "\ndef get(): return Options.__name__"
+    assert evaluate_on_worker(tmp_path, {"rules.py": module}, "import rules", "rules.get") == "'Options'"

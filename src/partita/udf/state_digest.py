@@ -43,7 +43,7 @@ from partita.udf.omitted_attributes import (
     list_public_attributes,
 )
 from partita.udf.states import get_instance_attributes, merge_state_attributes
-from partita.udf.structs import get_struct_definition
+from partita.udf.structs import get_struct_definition, is_default_factory
 from partita.udf.variables import (
     LITERAL_TYPES,
     SETTING_TYPES,
@@ -387,7 +387,8 @@ class _Traversal:
         members = cls.__members__ if issubclass(cls, Enum) else {}
         parts += self._flatten_attributes(dict(members))
         if get_importable_name(cls):  # Its attributes are variables of their own.
-            return parts
+            is_compared = self._hasher.is_exact and self._is_program_class(cls)
+            return parts + (_list_field_settings(cls) if is_compared else [])
         omitted_names = _PROCESS_ATTRIBUTES | members.keys()
         if not self._hasher.is_exact or members:
             omitted_names |= {name for name, value in vars(cls).items() if is_derived_attribute(name, value)}
@@ -544,6 +545,14 @@ def _describe_database(connection: Any) -> list[object]:
         return [connection.total_changes, *map(tuple, connection.execute("SELECT * FROM pragma_database_list"))]
     except connection.Error:
         return []
+
+
+def _list_field_settings(cls: Any) -> list[object]:
+    """Returns the defaults and constraints of a msgspec or pydantic model, which no attribute of its class holds."""
+    if isinstance(cls, msgspec.StructMeta):
+        return [item for item in cls.__struct_defaults__ if not is_default_factory(item)]
+    fields = vars(cls).get("__pydantic_fields__", {})
+    return [(name, item.default, item.alias, tuple(item.metadata)) for name, item in fields.items()]
 
 
 def _describe_automaton(automaton: Any) -> list[object]:

@@ -42,7 +42,10 @@ def create_struct_class(
     return types.new_class(name, bases, options, lambda target: target.update(namespace))
 
 
+def is_default_factory(default: object) -> bool:
+    return (type(default).__module__, type(default).__name__) == ("msgspec._core", "Factory")
+
+
 def _get_default_argument(default: Any) -> dict[str, object]:
     """Returns the argument of msgspec.field for an item of __struct_defaults__."""
-    is_factory = (type(default).__module__, type(default).__name__) == ("msgspec._core", "Factory")
-    return {"default_factory": default.factory} if is_factory else {"default": default}
+    return {"default_factory": default.factory} if is_default_factory(default) else {"default": default}

@@ -1,0 +1,14 @@
+"""A field of a module's model has a default that differs in each import."""
+
+from tests.support.known_issues import expect_known_issue, mark_known_issue
+from tests.support.stored_functions import evaluate_on_worker
+
+MODULE = "import msgspec, time\nclass Options(msgspec.Struct):\n    started_ns: int = time.time_ns()"
+
+
+@mark_known_issue("the model's native constructor keeps the default of the worker's import")
+def test_worker_has_the_programs_default(tmp_path):
+    definitions = "import rules\nexpected = rules.Options()"
+    result = evaluate_on_worker(tmp_path, {"rules.py": MODULE}, definitions, "lambda: rules.Options() == expected")
+    with expect_known_issue():
+        assert result == "True"
