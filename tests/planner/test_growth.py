@@ -170,6 +170,23 @@ def test_origins_of_a_refresh_do_not_follow_each_path_of_a_chain(tmp_path, pages
         plan_script(build_script(pages, 20), tmp_path, JobSettings(table=TableOptions()))
 
 
+def test_row_id_does_not_double_with_each_self_join(tmp_path, pages):
+    statement = "CREATE OR REPLACE TABLE t AS SELECT a.id, a.score FROM t a LEFT JOIN t b ON a.id = b.score + 490;"
+    query = "SELECT count(*) AS row_count, count(DISTINCT value) AS value_count FROM (SELECT random() AS value FROM t)"
+    text = f"CREATE TABLE t AS FROM {pages} WHERE id IN (0, 1, 250, 490);" + statement * 20 + format_copy(query)
+    with count_calls(10**7):
+        plan_script(text, tmp_path)
+    check_rows(text.replace(statement * 20, statement * 7), tmp_path)
+
+
+def test_search_for_a_having_clause_does_not_follow_each_path_of_a_chain(tmp_path, pages):
+    statement = "CREATE OR REPLACE TABLE t AS FROM t WHERE id IN (SELECT id + 1 FROM t);"
+    keys = f"CREATE TABLE t AS SELECT id FROM {pages} GROUP BY id;" + statement * 22
+    with count_calls(10**7):
+        text = keys + format_copy(f"FROM {pages} WHERE id IN (FROM t)")
+        plan_script(text, tmp_path, JobSettings(late_materialization="off", broadcast_limit_bytes=1))
+
+
 def test_sample_queries_do_not_grow_with_the_outputs(tmp_path, pages, monkeypatch):
     statements = []
     run_statement = Binder.run_statement

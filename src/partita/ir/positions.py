@@ -22,6 +22,8 @@ from partita.ir.types import BIGINT, UBIGINT, UHUGEINT, ListType, is_nested
 from partita.ir.uniqueness import is_lookup_join, is_reverse_lookup_join
 from partita.model.plan import POSITION_COLUMN
 
+_MAX_SHARED_ORIGIN_COUNT = 16
+"""A shared subplan with more origin attributes gets their digest as its row id. Each self-join doubles them."""
 _Origin = tuple[op.Operator, tuple[Attribute, ...]]
 
 
@@ -179,6 +181,9 @@ class _OriginTracer:
         shared, origins = self.context.shared, self.context.traced_origins
         if (shared[scan.shared_id], self.must_be_unique) not in origins:
             shared[scan.shared_id], attributes = call_with_free_stack(self.trace_origin, shared[scan.shared_id])
+            if self.must_be_unique and len(attributes) > _MAX_SHARED_ORIGIN_COUNT:
+                shared[scan.shared_id], digest = add_digest(shared[scan.shared_id], attributes, self.context)
+                attributes = (digest,)
             origins[shared[scan.shared_id], self.must_be_unique] = attributes
         outputs = []
         for origin in origins[shared[scan.shared_id], self.must_be_unique]:

@@ -17,7 +17,6 @@ from partita.ir.operators import (
     transform_bottom_up,
 )
 from partita.ir.sharing import copy_operator, share_operator
-from partita.ir.stack import call_with_free_stack
 from partita.model import thresholds
 from partita.optimizer.distribution.distribution import derive_distribution
 from partita.optimizer.distribution.exchanges import should_broadcast
@@ -88,14 +87,17 @@ def _may_be_selective(large: Operator, small: Operator, context: PlanContext) ->
     return context.settings.broadcast_limit_bytes != 0 and is_smaller and _filters_groups(small, context)
 
 
-def _filters_groups(operator: Operator, context: PlanContext) -> bool:
-    match operator:
-        case Filter(child=Aggregate()):
-            return True
-        case SharedScan():
-            return call_with_free_stack(_filters_groups, context.shared[operator.shared_id], context)
-        case Filter() | Project() | Shuffle() | Join(kind="inner" | "semi"):
-            return any(_filters_groups(child, context) for child in operator.children)
+def _filters_groups(root: Operator, context: PlanContext) -> bool:
+    pending, visited_ids = [root], set[int]()
+    while pending:
+        match operator := pending.pop():
+            case Filter(child=Aggregate()):
+                return True
+            case SharedScan() if operator.shared_id not in visited_ids:
+                visited_ids.add(operator.shared_id)
+                pending.append(context.shared[operator.shared_id])
+            case Filter() | Project() | Shuffle() | Join(kind="inner" | "semi"):
+                pending += operator.children
     return False
 
 
