@@ -60,6 +60,7 @@ def test_excluded_link_is_ignored(link, query, expected):
         (DIRECTORY_LINK, "", f"FROM {READER} WHERE day = 3"),
         (DIRECTORY_LINK, "", f"FROM {READER} WHERE lang = 'de'"),
         ("in/day=latest", "", f"FROM {READER} WHERE day = 1"),
+        ("in/day=1.4", "", f"FROM {READER} WHERE day::DOUBLE BETWEEN 1.2 AND 1.6"),
         ("in/other=3", "", f"FROM {READER} WHERE day = 1"),
     ],
 )
@@ -68,3 +69,20 @@ def test_link_that_may_hide_rows_is_refused(link, setup, query):
     with pytest.raises(PlanningError, match=f"{link} is a symbolic link to absent"):
         run_query(query, setup)
     assert not Path("output").exists()
+
+
+@pytest.mark.parametrize("pattern", ["*/*.parquet", "**/*.parquet"])
+@pytest.mark.parametrize(("value", "link_value"), [("a.com", "b.com"), ("2024-01-01", "2024-01-01 10%3A00%3A00")])
+def test_link_in_place_of_an_included_partition_is_refused(pattern, value, link_value):
+    os.makedirs(f"pages/key={value}")
+    duckdb.execute(f"COPY (SELECT 1 AS id) TO 'pages/key={value}/a.parquet'")
+    os.symlink("absent", f"pages/key={link_value}")
+    with pytest.raises(PlanningError, match=f"{link_value} is a symbolic link to absent"):
+        run_query(f"SELECT id FROM 'pages/{pattern}' WHERE key > '{value}'")
+
+
+def test_excluded_link_with_a_dot_in_its_value_is_ignored():
+    os.makedirs("pages/host=a.com")
+    duckdb.execute("COPY (SELECT 1 AS id) TO 'pages/host=a.com/a.parquet'")
+    os.symlink("absent", "pages/host=b.com")
+    assert run_query("SELECT id FROM 'pages/*/*.parquet' WHERE host = 'a.com'") == [(1,)]

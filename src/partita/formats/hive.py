@@ -13,7 +13,7 @@ _EXACT_TYPES = {"DATE": "TIMESTAMP"} | {
 """For the stored types to which a cast would round the key, a type that holds both."""
 _EXACT_TEXTS = {
     "BIGINT": re.compile(r"\s*[+-]?\d+\s*"),
-    "DATE": re.compile(r"\s*\d{4}.*|-?infinity"),
+    "DATE": re.compile(r"\s*\d{4}[^:]*|-?infinity"),
     "TIMESTAMP": re.compile(r"\s*\d{4}[\d/-]*([ T][\d:]+(\.\d{1,6}0*)?(Z| UTC|\+[0:]+)?)?\s*|-?infinity"),
 }
 """By detected type, the texts of a key that keep their meaning. DuckDB also reads 0x1F as 31, and 26-01-02 as 0026."""

@@ -410,10 +410,10 @@ class _Walker:
         self.dangling_paths.add(path)
 
     def _add_dangling_directories(self, parent: str, entries: _DirectoryEntries, component: str) -> None:
-        """A dangling link counts as a directory if its target is being replaced, or if its name has no extension."""
+        """A dangling link counts as a directory if its target is being replaced, or its name has = or no extension."""
         for name in fnmatch.filter(entries.dangling_names, component):
             _refuse_replaced_path(parent + name)
-            if not _FILE_EXTENSION.search(name):
+            if "=" in name or not _FILE_EXTENSION.search(name):
                 self.dangling_paths.add(f"{parent}{name}/")
 
     def _revalidate_directories(self, directories: list[str]) -> list[str]:

@@ -5,7 +5,7 @@ from collections.abc import Hashable, Sequence, Set
 from dataclasses import replace
 
 from partita.files.dangling_links import refuse_dangling_links
-from partita.formats.hive import parse_partitions
+from partita.formats.hive import find_changed_value, parse_partitions
 from partita.ir.context import PlanContext
 from partita.ir.expressions import Attribute, Expression, build_infix, find_attributes, split_conjuncts
 from partita.ir.operators import Filter, Operator, Scan, transform_bottom_up, walk_operators
@@ -49,11 +49,18 @@ def prune_partitions(root: Operator, context: PlanContext, *, is_whole_plan: boo
 
 
 def _refuse_included_links(group: Sequence[_FilteredScan], context: PlanContext) -> None:
-    """Only the keys in the path of a dangling link can exclude it, since it may stand for a directory with others."""
+    """Only the keys in the path of a dangling link can exclude it, since it may stand for a directory with others.
+
+    The types were detected without the links, so a key does not count if the cast to its type would change its value.
+    """
     scan = group[0][0]
+    types = {fold_case(column.name): column.type for column in scan.source.columns}
     links_by_keys: dict[frozenset[str], list[InputFile]] = defaultdict(list)
     for path in scan.source.dangling_paths:
-        links_by_keys[frozenset(map(fold_case, parse_partitions(path)))].append(InputFile(path))
+        exact_keys = (
+            k for k in parse_partitions(path) if not find_changed_value(k, types.get(fold_case(k), ""), [path])
+        )
+        links_by_keys[frozenset(map(fold_case, exact_keys))].append(InputFile(path))
     for keys, links in links_by_keys.items():
         names = list_partition_columns(scan.source, context.listings[scan.source_index])
         source, included_links, _ = _select_files(group, links, {n for n in names if fold_case(n) in keys}, context)
