@@ -53,7 +53,12 @@ _INTERPOLATION = (
 DuckDB's build fuses a multiplication with the addition. list_inner_product rounds alike, and * and + do not."""
 _STEP_INTERPOLATION = "list_inner_product([{1}::DOUBLE, {2}::DOUBLE - {1}::DOUBLE], [1, {0} - floor({0})])"
 """Its formula for a FLOAT, and for the unscaled value of a DECIMAL."""
-_TIME_INTERPOLATION = "{1} + round(({2} - {1}) * ({0} - floor({0})))::BIGINT"
+_INFINITY = 2**63 - 1
+"""The microseconds with which DuckDB computes for an infinite time."""
+_TIME_INTERPOLATION = (
+    f"CASE WHEN abs({{2}}::HUGEINT - {{1}}) > {_INFINITY} THEN round({_INTERPOLATION})::BIGINT "
+    "ELSE {1} + round(({2} - {1}) * ({0} - floor({0})))::BIGINT END"
+)
 """Its formula for a time in microseconds."""
 _TIME_CONSTRUCTORS: dict[DataType, str] = {
     ScalarType.DATE: "make_timestamp({0})",
@@ -62,10 +67,9 @@ _TIME_CONSTRUCTORS: dict[DataType, str] = {
     ScalarType.TIME: "if({0} = 86400000000, TIME '24:00:00', TIME '00:00:00' + to_microseconds({0}))",
 }
 """By the type of the values: an interpolated result from its microseconds. The addition wraps at 24 hours."""
-_MICROSECONDS = (
-    "CASE WHEN {0} IS NOT NULL THEN coalesce(epoch_us({0}), "
-    "error('mad and quantile_cont over a large input need finite times. Add FILTER (isfinite(...)).')) END"
-)
+_MICROSECONDS = f"coalesce(epoch_us({{0}}), (1 - 2 * ({{0}}::VARCHAR = '-infinity')::BIGINT) * {_INFINITY})"
+_DEVIATION = f"if(abs({{0}} - {{1}}) = {_INFINITY}, TIMESTAMP 'infinity', make_timestamp(abs({{0}} - {{1}})))"
+_DAYS_AND_TIME = "to_days(({0} // 86400000000)::INTEGER) + to_microseconds({0} % 86400000000)"
 
 
 def rank_global_quantiles(root: Operator, context: PlanContext) -> Operator:
@@ -139,7 +143,7 @@ def _compute_call(
             median_call = replace(call, name="quantile_cont", arguments=(deviation, _ONE_HALF))
         median = context.create_attribute("deviation", median_call)
         medians = _compute_call(rows, keys, median, median_call, context)
-        template = "{0} - make_timestamp(0)" if result.type == INTERVAL else "{0}"
+        template = _DAYS_AND_TIME.format(_MICROSECONDS) if result.type == INTERVAL else "{0}"
         return Project(medians, (*keys, result), {result: build_formula(template, [median], result.type)})
     count_call = AggregateCall("count_star", (), BIGINT)
     count = context.create_attribute("value_count", count_call)
@@ -176,7 +180,7 @@ def _define_deviation(
         value_type = replace(value_type, precision=min(value_type.precision + 1, _MAX_DECIMAL_PRECISION))
     if call.type == INTERVAL:
         times = [build_formula(_MICROSECONDS, [operand], BIGINT) for operand in (value, mapping[median])]
-        deviation = build_formula("make_timestamp(abs({0} - {1}))", times, ScalarType.TIMESTAMP)
+        deviation = build_formula(_DEVIATION, times, ScalarType.TIMESTAMP)
     else:
         numbers = [build_cast(operand, value_type) for operand in (value, mapping[median])]
         deviation = build_formula("abs({0} - {1})", numbers, value_type)
