@@ -1,16 +1,19 @@
 """The uploads of a job that will never commit are removed, and no file that a commit may name."""
 
 import math
+import shutil
 import time
 
 import pytest
+from deltalake import DeltaTable
 
 from partita.storage.garbage_collection import collect_garbage
 from tests.object_store.cases.test_commit import append_other_rows, submit_append
 from tests.storage.test_restored_jobs import cancel_job, fail_running_job
 from tests.support.cluster import Cluster, wait_until
-from tests.support.command import run_command, write_pages
-from tests.support.object_store import list_objects, put_object
+from tests.support.command import finish_command, run_command, start_command, write_pages
+from tests.support.delta import assert_table_equals
+from tests.support.object_store import STORAGE_OPTIONS, list_objects, put_object
 
 
 @pytest.fixture
@@ -96,3 +99,41 @@ def test_local_run_removes_the_uploads_of_the_failed_job_that_it_discards(query,
     script.write_text(f"COPY (SELECT error('bad row') {query}) TO '{url}' (FORMAT parquet)".replace("')", "')::INT", 1))
     run_command(*arguments, cwd=tmp_path, exit_code=1)
     assert not set(names) & set(list_uploads(url))
+
+
+@pytest.mark.parametrize("is_deletion_late", [True, False])
+def test_commit_names_no_upload_that_a_copy_of_the_storage_directory_removes(
+    cluster, query, url, proxy, is_deletion_late
+):
+    other_query = append_other_rows(query, url)
+    job = submit_append(cluster, query, url)
+    shutil.copytree(cluster.storage.directory, copy_path := cluster.directory / "copy", symlinks=True)
+    manifest_write = proxy.add_fault(r"POST .*_manifest\.json\?uploads", "pause")
+    cluster.start_driver()
+    cluster.start_worker()
+    wait_until(manifest_write.reached.is_set, "the driver has checked the ticket and the uploads")
+    run_command("cancel", job.job_id, "--storage", copy_path)
+    deletion = proxy.add_fault(r"POST .*\?delete", "pause")
+    collection = start_command("gc", "--storage", copy_path)
+    wait_until(deletion.reached.is_set, "gc has found no manifest")
+    if is_deletion_late:
+        manifest_write.released.set()
+        cluster.wait_for_job(job)
+    deletion.released.set()
+    assert finish_command(collection).exit_code == 0
+    manifest_write.released.set()
+    assert cluster.wait_for_job(job).state != "committed"
+    assert DeltaTable(url, storage_options=STORAGE_OPTIONS).version() == 0
+    assert_table_equals(url, other_query)
+
+
+def test_removal_spares_the_uploads_if_a_manifest_arrives_before_its_marker(cluster, query, url, proxy):
+    cancel_job(submit_and_upload(cluster, query, url))
+    names = list_uploads(url)
+    marker_write = proxy.add_fault("PUT .*/_removal-", "pause")
+    collection = start_command("gc", "--storage", cluster.storage.directory)
+    wait_until(marker_write.reached.is_set, "gc has listed the uploads")
+    put_object(f"{url}/{(manifest_name := names[0].rpartition('/')[0] + '/_manifest.json')}", b"")
+    marker_write.released.set()
+    assert finish_command(collection).exit_code == 0
+    assert set(list_objects(url)) == {*names, manifest_name}

@@ -17,7 +17,7 @@ from partita.files.s3 import client
 from partita.files.s3.conditional_writes import check_conditional_writes
 from partita.model.assignment import StagingDirectory
 from partita.model.errors import PlanningError
-from partita.model.job import CommitIntent, JobHistory, JobSpec, OutputManifest, Published, UnknownOutcome
+from partita.model.job import CommitIntent, JobHistory, JobSpec, Published, UnknownOutcome
 from partita.model.object_version import ObjectVersion
 from partita.model.paths import is_object_url
 from partita.model.plan import TableSink
@@ -93,7 +93,7 @@ def stage_object_version(store: JobStore, epoch: int, result: JobResult) -> Comm
     prepare_previous_version(store, result)
     sizes = {name: file.size_bytes for name, file in content.files.items()}
     try:
-        lost_names = _find_lost_names(get_version_url(result.plan.sink, commit_id), sizes)
+        lost_names = _find_lost_names(client.list_children(get_version_url(result.plan.sink, commit_id))[0], sizes)
     except PermissionError as error:
         raise PlanningError(f"cannot list {error.filename}: {error.strerror}, then resume the job.") from error
     if lost_names:
@@ -115,6 +115,7 @@ class ObjectTablePublisher(VersionPublisher):
         self._table = ObjectTree(spec.output_path)
         self._is_full_refresh = bool(spec.settings.table and spec.settings.table.full_refresh)
         self._has_other_manifest = False
+        self._upload_sizes: dict[str, int] = {}
         self._entry_requests, self._metadata_requests, self._retractions = (
             _open_request_log(store, history.intents[-1], phase) for phase in ("entry", "metadata", "retraction")
         )
@@ -201,13 +202,20 @@ class ObjectTablePublisher(VersionPublisher):
             manifest = find_output_manifest(job_directory, self._staging_path)
         if manifest is None or log.compute_entry_hash(files[log.STAGED_ENTRY_NAME]) != self._intent.entry_hash:
             raise PlanningError("its staged files were damaged or removed in the storage directory. Resume the job.")
-        for name in self._find_lost_files(manifest):
-            raise PlanningError(f"its uploaded file {name} was removed or replaced. Resume the job.")
+        self._upload_sizes = {file.path: file.size_bytes for file in manifest.files}
+        self._check_uploads()
         return files
 
-    def _find_lost_files(self, manifest: OutputManifest) -> list[str]:
-        sizes = {file.path: file.size_bytes for file in manifest.files}
-        return _find_lost_names(self._table.resolve_path(self._directory), sizes)
+    def _check_uploads(self) -> None:
+        """Raise PlanningError if a file of the manifest is lost, or if uncommitted_uploads may still remove one."""
+        objects = client.list_children(self._table.resolve_path(self._directory))[0]
+        if any(name.startswith(layout.REMOVAL_MARKER_PREFIX) for name in objects):
+            raise PlanningError(
+                "the job was cancelled or has expired in a copy of its storage directory, which is removing its "
+                "uploaded files. Use a new job id."
+            )
+        for name in _find_lost_names(objects, self._upload_sizes):
+            raise PlanningError(f"its uploaded file {name} was removed or replaced. Resume the job.")
 
     def _prepare_full_refresh(self, entry: bytes) -> None:
         table, path, version = self._table, self._spec.output_path, self._version - 1
@@ -221,6 +229,7 @@ class ObjectTablePublisher(VersionPublisher):
             if not (version := find_object_version(url)) or version.size_bytes != len(log.GUARD_CONTENT):
                 self._entry_requests.write_object(url, log.GUARD_CONTENT, version)
         if self._write_manifest(staged_files[layout.OUTPUT_MANIFEST_NAME]):
+            self._check_uploads()  # From now on, the manifest keeps them.
             reach_crash_point(CrashPoint.VERSION_BEFORE_LINK)
             entry = staged_files[log.STAGED_ENTRY_NAME]
             self._entry_requests.write_object(table.resolve_path(self._entry_path), entry, None)
@@ -355,6 +364,5 @@ def _check_not_object(table_url: str) -> None:
             )
 
 
-def _find_lost_names(directory_url: str, sizes: Mapping[str, int]) -> list[str]:
-    objects = client.list_children(directory_url)[0]
+def _find_lost_names(objects: Mapping[str, client.ObjectInfo], sizes: Mapping[str, int]) -> list[str]:
     return [name for name, size in sizes.items() if name not in objects or objects[name].version.size_bytes != size]

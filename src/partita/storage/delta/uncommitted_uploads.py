@@ -2,6 +2,9 @@
 
 Only the job's submission writes to its version's directory. No entry names a file there while the log lacks the version
 and the directory lacks a manifest, which precedes the entry. The job's history may be a restored one.
+
+A driver of a copy of the storage directory may be committing. The removal writes a marker and then looks for the
+manifest. That driver writes the manifest and then looks for a marker and its files, so at least one of them stops.
 """
 
 from contextlib import suppress
@@ -14,10 +17,11 @@ from partita.model.plan import TableSink
 from partita.storage.delta import log
 from partita.storage.delta.commit_mark import COMMIT_MARK_NAME
 from partita.storage.delta.object_publish import derive_commit_id, get_version_url
+from partita.storage.delta.request_log import find_object_version
 from partita.storage.delta.vacuum import OWN_FILE_PATTERN
 from partita.storage.interface import is_present, translate_storage_errors
 from partita.storage.job_store import JobStore
-from partita.storage.layout import OUTPUT_MANIFEST_NAME, UPLOADS_REMOVED_NAME
+from partita.storage.layout import OUTPUT_MANIFEST_NAME, REMOVAL_MARKER_PREFIX, UPLOADS_REMOVED_NAME
 from partita.storage.trees import ObjectTree
 
 
@@ -52,5 +56,15 @@ def _remove_uploads(sink: TableSink, commit_id: str) -> int:
         return 0
     if max(log.list_versions(table, ""), default=-1) >= sink.table.version:  # Vacuum decides by the log.
         return 0
-    urls = [f"{url}/{name}" for name in names if OWN_FILE_PATTERN.fullmatch(name)]
-    return len(table.run_parallel(table.remove_file, urls))
+    if not (names := list(filter(OWN_FILE_PATTERN.fullmatch, names))):
+        return 0
+    table.create_empty_file(marker_url := f"{url}/{REMOVAL_MARKER_PREFIX}{table.generate_token()}")
+    if find_object_version(f"{url}/{OUTPUT_MANIFEST_NAME}"):
+        table.remove_file(marker_url)
+        return 0
+    # A listed marker covers only files that were listed before its creation, so this removal completes its work.
+    marker_urls = [f"{url}/{name}" for name in names if name.startswith(REMOVAL_MARKER_PREFIX)]
+    file_urls = [f"{url}/{name}" for name in names if not name.startswith(REMOVAL_MARKER_PREFIX)]
+    table.run_parallel(table.remove_file, file_urls)
+    table.run_parallel(table.remove_file, [*marker_urls, marker_url])
+    return len(file_urls)

@@ -28,14 +28,14 @@ from partita.storage.delta.features import check_writable
 from partita.storage.delta.log_check import check_log
 from partita.storage.delta.snapshot import DamagedLogError, TableSnapshot, read_latest_snapshot, read_snapshot
 from partita.storage.interface import FileTree, is_present, list_if_present, translate_storage_errors
-from partita.storage.layout import OUTPUT_MANIFEST_NAME
+from partita.storage.layout import OUTPUT_MANIFEST_NAME, REMOVAL_MARKER_PREFIX
 from partita.storage.trees import open_tree
 
 _DEFAULT_RETENTION_SECONDS = 7 * 24 * 3600.0
 _RETENTION_PROPERTY = "delta.deletedFileRetentionDuration"
 OWN_FILE_PATTERN = re.compile(
     rf"(part|rejected)-.*{log.DATA_SUFFIX}|deletion_vector_.*\.bin|{OUTPUT_MANIFEST_NAME}|{log.STAGED_ENTRY_NAME}"
-    f"|{COMMIT_MARK_NAME}"
+    f"|{COMMIT_MARK_NAME}|{REMOVAL_MARKER_PREFIX}[0-9a-f]+"
 )
 _UNIT_SECONDS = {"week": 604_800, "day": 86_400, "hour": 3600, "minute": 60, "second": 1, "millisecond": 1e-3}
 
