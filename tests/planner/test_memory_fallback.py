@@ -156,3 +156,14 @@ def test_median_of_a_group_that_exceeds_the_memory_limit(tmp_path):
     result = run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=250MB", "--json")
     assert "did not fit on a worker" in json.loads(result.stdout)["fallback_reason"]
     assert assert_matches_duckdb(script, tmp_path / "output") == 2
+
+
+def test_rows_frame_over_wide_text_of_a_hot_key_that_exceeds_the_memory_limit(tmp_path):
+    rows = "SELECT range AS id, 'hot' AS url, repeat(md5(id::VARCHAR), 250) AS text FROM range(30000)"
+    run_in_duckdb(f"COPY ({rows}) TO '{tmp_path}/pages.parquet' (ROW_GROUP_SIZE 2048, COMPRESSION zstd)")
+    query = f"""
+        SELECT id, md5(list_sort(approx_top_k(text, 2) OVER w)::VARCHAR) AS top, md5((max([text]) OVER w)[1]) AS high
+        FROM '{tmp_path}/pages.parquet' WINDOW w AS (PARTITION BY url ORDER BY id ROWS 1 PRECEDING)"""
+    (tmp_path / "job.sql").write_text(script := format_script("", query, tmp_path / "output"))
+    run_command("run", tmp_path / "job.sql", "--slots=1", "--task-memory=400MB")
+    assert assert_matches_duckdb(script, tmp_path / "output") == 30_000

@@ -9,8 +9,9 @@ import pytest
 from partita.files.s3 import client, revocable_requests
 from partita.storage.delta.request_log import RequestLog
 from partita.storage.posix import PosixStorage
+from tests.object_store.cases.test_commit import ENTRY_WRITE, assert_committed_once, submit_append
 from tests.support import object_store
-from tests.support.cluster import wait_until
+from tests.support.cluster import Cluster, wait_until
 from tests.support.command import finish_command, run_command, start_command, write_pages
 from tests.support.delta import assert_table_equals
 from tests.support.object_store import BUCKET, get_key, put_object, read_object
@@ -112,3 +113,19 @@ def test_log_may_name_its_files_with_the_scheme_of_hadoop(query, url, tmp_path):
         action["path"] = f"{url.replace('s3:', 's3a:')}/table/{action['path']}"
     put_object(f"{url}/clone/{entry_path}", "\n".join(map(json.dumps, actions[1:])).encode())
     assert count_rows(f"delta_scan('{url}/clone')", tmp_path).stdout == count_rows(f"({query})", tmp_path).stdout
+
+
+def test_server_that_is_silent_from_the_entry_on_stalls_the_job(query, url, proxy, tmp_path):
+    """With the default timeouts and retries. The first error arrives after about 66 s."""
+    entry_write = proxy.add_fault(ENTRY_WRITE, "pause")
+    with Cluster(tmp_path) as cluster:
+        cluster.start_driver()
+        cluster.start_worker()
+        job = submit_append(cluster, query, url)
+        wait_until(entry_write.reached.is_set, "the driver sends the entry")
+        outage = proxy.add_fault("", "pause", float("inf"))
+        reason = wait_until(lambda: cluster.get_job_status(job).stall_reason, "the job stalls", timeout=100)
+        assert "the object store is unavailable" in reason
+        outage.released.set()
+        entry_write.released.set()
+        assert_committed_once(cluster, job, query, url)
