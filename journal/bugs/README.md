@@ -56,6 +56,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [An unnamed overwrite continued a job that had already committed](bug-continued-restored-job.md)
 - [An unnamed overwrite succeeded without writing](bug-continued-unknown-job.md)
 - [A damaged list page that PyArrow rejects was committed with other values](bug-contradictory-list-levels.md)
+- [A copy of the storage directory removed committed uploads](bug-copy-removed-committed-uploads.md)
 - [A correlated `ORDER BY ... LIMIT` lost its order](bug-correlated-limit-order.md)
 - [A window in a correlated subquery lost the order below it](bug-correlated-window-order.md)
 - [A job that killed its scheduler at dispatch crashed drivers without a limit](bug-crash-after-recovery-not-counted.md)
@@ -74,6 +75,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [With `comment` stated, a `skip` that counted comment lines dropped rows](bug-csv-stated-skip.md)
 - [Under ignore_errors, a title with a delimiter dropped all rows](bug-csv-title-field-count.md)
 - [A tree with sets of children failed to load](bug-cyclic-keys-refused.md)
+- [A damaged huge page is reported as a lack of memory (open)](bug-damaged-huge-page-out-of-memory.md)
 - [Refreshes, checkpoints and vacuum trusted a damaged log](bug-damaged-log-is-reused.md)
 - [`verify` passed a damaged log, and `vacuum` deleted live files](bug-damaged-log-unnoticed.md)
 - [The commit accepts an output file with a damaged page (open for large outputs)](bug-damaged-output-page.md)
@@ -126,6 +128,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Planning time doubled with each join](bug-exponential-join-planning.md)
 - [Planning took exponential time if CTEs redefined a column named `key`](bug-exponential-step-names.md)
 - [A module that only workers can import hid its files](bug-failed-lazy-import-is-stale.md)
+- [A switch for a hot key failed the job's calendar](bug-fallback-distributes-calendar.md)
 - [A submission did not return after a plot](bug-figure-blocks-submission.md)
 - [A function's thread could not open the function's files](bug-file-path-in-thread.md)
 - [A use of fsspec ended reuse in every run](bug-file-system-token-ends-reuse.md)
@@ -178,8 +181,12 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Idle connections used up the driver's descriptors](bug-idle-connections.md)
 - [With ignore_errors, a join with an input of one column was refused](bug-ignore-errors-beside-one-column.md)
 - [A row that DuckDB drops under ignore_errors was kept](bug-ignored-errors-unused-column.md)
+- [A module could no longer load its own class from a pickle that names `__main__`](bug-importable-class-refused-in-pickle.md)
+- [A dangling link in place of an included partition was skipped](bug-included-dangling-link.md)
+- [A function's reads on a worker whose directory differs from the program's](bug-incomplete-directory-reads.md)
 - [An indirect import did not end reuse](bug-indirect-import-is-stale.md)
 - [Several results were changed by a cast](bug-inexact-result-casts.md)
+- [`mad` and `quantile_cont` failed on an infinite time](bug-infinite-time-quantiles.md)
 - [A job that exhausted an inode quota could not end](bug-inode-quota-blocks-cancel.md)
 - [An input column replaced the origin of a table's rows](bug-input-column-hides-row-group-id.md)
 - [The readers of one job saw different moments](bug-inputs-at-different-moments.md)
@@ -234,6 +241,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A local run served other jobs after `chmod` on its storage directory](bug-local-storage-opened-during-run.md)
 - [chmod -R or chown -R blocked local runs, or doubled an append](bug-local-storage-permission-change.md)
 - [A log line blocked the driver on a hung mount](bug-log-blocks-driver.md)
+- [Long chains were refused with several outputs or several files](bug-long-chains-refused-beside-outputs-or-files.md)
 - [DISTINCT and a small LIMIT failed on documents of 100 kB](bug-long-documents-out-of-memory.md)
 - [A very long line at the end of a CSV file was dropped](bug-long-last-csv-line.md)
 - [An intact file from `zstd --long=31` was reported as damaged](bug-long-zstd-window.md)
@@ -244,6 +252,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [`partita sql` crashed on `nan` in a JSON value](bug-lower-case-nan.md)
 - [A macro parameter named user selected another file](bug-macro-parameter-in-path.md)
 - [A macro with a parameter named `query` could not set a variable](bug-macro-parameter-named-query.md)
+- [`mad` of a `DECIMAL(18, s)` had other last digits than in DuckDB](bug-mad-of-short-decimals.md)
 - [deltalake hangs on a table with many deletion vectors (documented)](bug-many-deletion-vectors.md)
 - [A filter of 2,000 terms exhausted a task's memory](bug-many-filter-terms-out-of-memory.md)
 - [200 outputs were planned in 170 s](bug-many-outputs-planning-time.md)
@@ -265,10 +274,12 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [Stopping a driver during a migration failed the job](bug-migration-signal.md)
 - [Unnamed retries that were refused, applied twice or reported wrongly](bug-misjudged-retries.md)
 - [Nine reports of the web UI and of `status` misled](bug-misleading-reports.md)
+- [Workers lacked a loguru level of the main program](bug-missing-loguru-levels.md)
 - [A missing model file became NULL in every row](bug-missing-model-becomes-null.md)
 - [A missing mount made a client take a job for removed](bug-missing-mount-hides-job.md)
 - [A misspelled --var name was ignored](bug-misspelled-variable.md)
 - [Durations of different units were merged](bug-mixed-duration-units.md)
+- [The field defaults of a module's pydantic or msgspec model were neither hashed nor compared](bug-model-defaults-not-compared.md)
 - [Assignments to a module's attributes were lost, and new subclasses were not listed](bug-module-attributes-and-new-subclasses.md)
 - [A local module and its functions had separate global variables](bug-module-globals-split.md)
 - [Two limits that remain: MooseFS's defaults, and readers that skip invalid files](bug-moosefs-durability-and-staged-files.md)
@@ -385,6 +396,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A retry was refused after its mount had been missing for one call](bug-retry-refused-without-mount.md)
 - [A repeated command committed a cancelled job after a restore](bug-retry-resumed-cancelled-job.md)
 - [A rewrite committed over a damaged log, whose repair then doubled the rows](bug-rewrite-over-damaged-log.md)
+- [Five rewrites took exponential time in a chain of tables](bug-rewrites-follow-each-path.md)
 - [Root's commands left files that the cluster's user could not read](bug-root-owned-records.md)
 - [Large integers were rounded if two columns fed one output column](bug-rounded-integers-of-two-columns.md)
 - [A chain of self-joins crashed the planner](bug-row-estimate-overflow.md)
@@ -436,6 +448,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [gc expired a job that had just failed](bug-stale-driver-clock.md)
 - [Workers with a stale mount made a job skip an intact file](bug-stale-workers-skip-intact-file.md)
 - [A new driver restarts the stall timeout (fixed unless the driver cannot write)](bug-stall-timeout-restarts.md)
+- [Planning that waited for S3 ignored an interrupt](bug-stalled-planning-ignored-interrupt.md)
 - [A group ran on one slot beside other jobs](bug-starved-groups.md)
 - [Commands on a copy of a storage directory reached the original's nodes](bug-storage-copy.md)
 - [Ordinary definitions changed or failed in a job](bug-stored-definitions-changed.md)
@@ -469,6 +482,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A checkpoint was built from an unchecked copy of the log](bug-unchecked-checkpoint-copy.md)
 - [A listing that no later one confirmed lost rows](bug-unconfirmed-listing.md)
 - [PyArrow read no row of an output partitioned by `_source`](bug-underscore-partition-column.md)
+- [A call parsed the executor's arguments (partly open)](bug-undetected-argument-parsers.md)
 - [A file name in the trash stopped all orders of the driver](bug-unencodable-removal-order.md)
 - [Many unequal row groups took quadratic time](bug-unequal-row-groups-quadratic.md)
 - [A no-break space hid a name or a keyword](bug-unicode-space-hides-tokens.md)

@@ -39,6 +39,8 @@ def test_retry_finds_the_record_that_another_mount_committed(
             "negative entry": lookup_seconds,
             "listing": listing_seconds,
         }
+        # The commit of another task on this mount would otherwise refresh the listing before the retry.
+        monkeypatch.setattr(cache, "invalidate", lambda entry: cache._values.pop(entry, None))
         job_id = cluster.add_job("output", "payload")
         other_store = JobStore(FaultyStorage(world.service, worker.process), job_id)
 

@@ -24,11 +24,15 @@ from partita.scheduler.config import SchedulerConfig
 from partita.scheduler.graph import topology
 from partita.scheduler.scheduler import Scheduler
 from partita.storage.mount import initialize_storage
+from partita.udf import bundle
 from partita.worker.attempt import AttemptRunner
 from partita.worker.packages import read_installed_versions
 from partita.worker.pipe import FailureRaised, RecordCommitted, RunAttempt
 from tests.support.groups import run_group
 from tests.support.inline import DEFAULT_MEMORY_LIMIT_BYTES, get_spill_directory
+
+# Tasks share this process with the test, which must keep its own working directory.
+bundle.enter_call_context = lambda working_directory, arguments: None
 
 FAULT_KINDS = ("memory", "memory", "memory", "crash", "crash after commit", "takeover", "lost file", "damaged file")
 _WORKER_IDS = ("first", "second")

@@ -107,9 +107,9 @@ def check_group_membership(storage: PosixStorage) -> None:
         return
     if not os.stat(storage.directory).st_mode & stat.S_IWOTH:  # Then its group does not select the submitters.
         raise UsageError(
-            f"user {os.geteuid()} is not in group {group_id}, which may write to {storage.directory}, so it cannot "
-            "write to the jobs of that group's members. Add the user to the group (usermod -aG GROUP USER) and log in "
-            "again, or run chmod g-w on the directory if nobody else submits jobs."
+            f"user {os.geteuid()} is not in group {group_id}, which may write to {storage.directory}, so it has no "
+            "permission for the jobs of that group's members. Add the user to the group (usermod -aG GROUP USER) and "
+            "log in again, or run chmod g-w on the directory if nobody else submits jobs."
         )
 
 
