@@ -13,6 +13,8 @@ events. Under these identifiers none of the six writes a deletion vector, so see
 That fix was incomplete: the state fault chose its file by a hashed name, and the file's size changed every later draw. 344a391
 removed both, and added seeds 6 and 7.
 
+Since 9810f984, the filters of seed 0 run before its projection, so their change is a refresh instead of a rewrite. Its rows still equal DuckDB's. Seed 16 was added with its former events.
+
 A fixed path alone would not do, because inodes and change times cannot be set.
 
 **Test.** `tests/delta/test_nights.py`.

@@ -7,7 +7,7 @@ from partita.model.task import FileSnapshot
 from tests.delta.nights import NightSequence
 
 EXPECTED_EVENTS_BY_SEED = {
-    0: {"refresh", "rewrite", "crashes"},
+    0: {"refresh", "reused rows", "crashes"},
     1: {"refresh", "files in retained runs", "state"},
     2: {"refresh", "rewrite", "rewritten rows", "files in retained runs", "state"},
     3: {"refresh", "rewrite"},
@@ -17,6 +17,7 @@ EXPECTED_EVENTS_BY_SEED = {
     7: {"refresh", "files in retained runs", "state"},
     8: {"rewrite", "crashes"},
     12: {"rewrite", "crashes"},
+    16: {"refresh", "rewrite", "crashes"},
     32: {"deletion vectors", "rewritten rows", "crashes"},
     72: {"deletion vectors", "rewritten rows", "crashes"},
 }
