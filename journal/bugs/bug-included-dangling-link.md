@@ -11,3 +11,6 @@ beside the directory `k=1` under `WHERE k::DOUBLE > 1.2`, and without a link wit
 **Fix.** A name with `=` counts as a directory. A key cannot exclude a link if the cast would change its value.
 
 **Test.** `tests/sources/test_dangling_links.py`.
+
+**Later.** Another tester (a model) found that `month=01` beside only `month=10` was skipped under a text filter: with its target, the key would have been text. A zero-padded value
+now excludes no link of an integer key.

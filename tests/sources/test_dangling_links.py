@@ -61,6 +61,7 @@ def test_excluded_link_is_ignored(link, query, expected):
         (DIRECTORY_LINK, "", f"FROM {READER} WHERE lang = 'de'"),
         ("in/day=latest", "", f"FROM {READER} WHERE day = 1"),
         ("in/day=1.4", "", f"FROM {READER} WHERE day::DOUBLE BETWEEN 1.2 AND 1.6"),
+        ("in/day=03", "", f"FROM {READER} WHERE day::VARCHAR IN ('03', '1')"),
         ("in/other=3", "", f"FROM {READER} WHERE day = 1"),
     ],
 )

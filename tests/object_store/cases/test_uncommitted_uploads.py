@@ -13,6 +13,7 @@ from tests.storage.test_restored_jobs import cancel_job, fail_running_job
 from tests.support.cluster import Cluster, wait_until
 from tests.support.command import finish_command, run_command, start_command, write_pages
 from tests.support.delta import assert_table_equals
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.object_store import STORAGE_OPTIONS, list_objects, put_object
 
 
@@ -137,3 +138,12 @@ def test_removal_spares_the_uploads_if_a_manifest_arrives_before_its_marker(clus
     marker_write.released.set()
     assert finish_command(collection).exit_code == 0
     assert set(list_objects(url)) == {*names, manifest_name}
+
+
+@mark_known_issue("the removal must first write its marker")
+def test_uploads_are_removed_from_a_full_server(cluster, query, url, proxy):
+    cancel_job(submit_and_upload(cluster, query, url))
+    proxy.add_fault("PUT ", 507, math.inf)
+    collect_garbage(cluster.storage, time.time(), 0)
+    with expect_known_issue():
+        assert list_uploads(url) == []

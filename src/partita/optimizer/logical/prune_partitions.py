@@ -1,5 +1,6 @@
 """Removes from a scan the files whose hive partition values fail its filter."""
 
+import re
 from collections import defaultdict
 from collections.abc import Hashable, Sequence, Set
 from dataclasses import replace
@@ -58,7 +59,10 @@ def _refuse_included_links(group: Sequence[_FilteredScan], context: PlanContext)
     links_by_keys: dict[frozenset[str], list[InputFile]] = defaultdict(list)
     for path in scan.source.dangling_paths:
         exact_keys = (
-            k for k in parse_partitions(path) if not find_changed_value(k, types.get(fold_case(k), ""), [path])
+            key
+            for key, text in parse_partitions(path).items()
+            if not find_changed_value(key, detected_type := types.get(fold_case(key), ""), [path])
+            and not (detected_type == "BIGINT" and re.match(r"\s*[+-]?0\d", text))  # The key would be text.
         )
         links_by_keys[frozenset(map(fold_case, exact_keys))].append(InputFile(path))
     for keys, links in links_by_keys.items():
