@@ -468,6 +468,7 @@ Each file has a bug's cause, fix and status. [The known issues](../../README.md#
 - [A table overwrite that listed its own log needed no job id](bug-table-reads-own-log.md)
 - [No driver could start or take over on a full file system](bug-takeover-on-full-disk.md)
 - [Only four drivers could take over on full storage](bug-takeovers-on-full-storage.md)
+- [A test's input had one copy, on the chunkserver that it killed](bug-test-input-had-one-copy.md)
 - [Detected types changed values of text files](bug-text-values-changed.md)
 - [A thread pool hung after a temporary memory limit (open for the Python API)](bug-thread-pool-start-hangs.md)
 - [A node hung after a temporary memory limit](bug-thread-start-hangs-node.md)

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from tests.moosefs.cluster import MOUNT_TIMEOUT_SECONDS, NODE_NAMES, MooseFsCluster
+from tests.support.cluster import wait_until
 from tools.chaos.workload import write_expected_digests
 from tools.moosefs import MooseFs, get_skip_reason, run_local_moosefs
 
@@ -41,6 +42,14 @@ def write_partita_wrapper(service: MooseFs, directory: Path) -> Path:
     return directory
 
 
+def can_write_two_copies(service: MooseFs, root: Path) -> bool:
+    """Just after its start, the master may give a new chunk only one copy, although it lists every disk."""
+    (path := root / "copy-probe").write_bytes(b"probe")
+    report = service.run_tool("mfscheckfile", str(path))
+    path.unlink()
+    return "with 2 copies" in report
+
+
 @pytest.fixture
 def cluster(crawl_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[MooseFsCluster]:
     state_directory = tmp_path / "moosefs"
@@ -52,6 +61,7 @@ def cluster(crawl_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPat
             run_local_moosefs(state_directory, 1 + len(NODE_NAMES), MOUNT_TIMEOUT_SECONDS, HAS_CLIENT_CACHES)
         )
         monkeypatch.setenv("PATH", str(write_partita_wrapper(service, tmp_path / "bin")), prepend=os.pathsep)
+        wait_until(lambda: can_write_two_copies(service, mounts[0]), "new chunks get two copies")
         shutil.copytree(crawl_directory, mounts[0] / "data")
         cluster = MooseFsCluster(service, mounts, tmp_path)
         node_stack.callback(cluster.stop)
